@@ -187,6 +187,15 @@ func TestImportsPointDown(t *testing.T) {
 	}
 }
 
+func TestOnlyTheConverterAndTheVerifierKnowFormat1(t *testing.T) {
+	for name, imported := range readImports(t) {
+		knows := slices.ContainsFunc(imported, func(other string) bool { return isUnder(other, "internal/format1") })
+		if knows && name != "internal/migration" && name != "receipt" && !isUnder(name, "internal/format1") {
+			t.Errorf("%s imports format1", name)
+		}
+	}
+}
+
 // formats are what anyone needs to check a receipt. They hold no part of a node.
 var formats = []string{"internal/format1", "internal/invariant", "internal/storage/durable", "internal/protocol/bls", "internal/protocol/chain", "internal/protocol/curvelanes", "internal/protocol/epoch", "internal/protocol/equation", "internal/protocol/hashqueue", "internal/protocol/history", "internal/protocol/merkle", "internal/protocol/portfolio", "internal/protocol/stake", "internal/protocol/strictjson", "internal/protocol/wire"}
 

@@ -79,10 +79,17 @@ func (v *Verifier) readState(r *wire.Reader) func(holdings genesis.Hash) genesis
 // oldSignatures opens the signatures of an authorisation whose instruction was signed for the chain before this one.
 const oldSignatures = "tidewater signed in format 1\x00"
 
-// JoinInheritedAuthorisation is JoinAuthorisation for such an instruction, which is given whole, as its desk sent it. The
-// genesis file has its signers' keys.
-func JoinInheritedAuthorisation(receipt, signed []byte, signers int) []byte {
-	return JoinAuthorisation(receipt, append([]byte(oldSignatures), signed...), make([][]byte, signers))
+// JoinInheritedAuthorisation is JoinAuthorisation for such an instruction, whose signatures are in one of that chain's
+// batches. The genesis file has its signers' keys. It returns nil if the batches were stored without signatures.
+func JoinInheritedAuthorisation(receipt []byte, in *instruction.Instruction, batches [][]byte) []byte {
+	for _, data := range batches {
+		if batch, err := format1.ParseBatch(data); err == nil {
+			if signed := batch.FindSigned(in); signed != nil {
+				return JoinAuthorisation(receipt, append([]byte(oldSignatures), signed...), make([][]byte, len(in.Signatures)))
+			}
+		}
+	}
+	return nil
 }
 
 // JoinByHistory makes the compact form of a receipt from a page that shows one outcome, and the proof of its head.

@@ -41,3 +41,19 @@ func renameLike(id, other string) string {
 	}
 	return id
 }
+
+// Renaming converts what is kept outside a ledger, and so can't know of another stand-in.
+type Renaming struct{}
+
+// Account returns an account's identifier after the migration.
+func (Renaming) Account(id string) string { return Rename(id, StandIn) }
+
+// Body returns today's body of an encoded instruction.
+func (r Renaming) Body(old []byte) ([]byte, error) {
+	in, err := ParseStart(old)
+	if err != nil {
+		return nil, err
+	}
+	in.From.ID, in.To.ID = r.Account(in.From.ID), r.Account(in.To.ID)
+	return in.Instruction.AppendBody(nil), nil
+}

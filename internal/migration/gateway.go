@@ -4,11 +4,12 @@ import (
 	"path/filepath"
 
 	"github.com/tidewater-clearing/tidewater/internal/desk/gateway"
+	"github.com/tidewater-clearing/tidewater/internal/format1"
 )
 
 // RunOnGateway converts the state of the gateway in a directory, if there is one. That takes no bundle.
 func RunOnGateway(dir string) (gateway.Migration, error) {
-	done, err := gateway.Migrate(dir, KeptDirectory)
+	done, err := gateway.Migrate(dir, KeptDirectory, format1.Renaming{})
 	if state := filepath.Join(dir, "state"); err == nil && done.IsGateway {
 		err = giveToOwnerOf(state, state)
 	}

@@ -24,8 +24,7 @@ var apiConditions = [condition.Conditions]api.Condition{
 // describe is the engine's status in the API's terms.
 func (v *validator) describe() api.Status {
 	status := v.engine.Status()
-	archive := engine.Archive{Kept: v.archive.Load(), Remote: v.Home.Ledger.IsRemote()}
-	archive.Due = status.Relay && !archive.Kept && v.Home.History.ArchiveByStake && v.placeAmongKeepers() >= 0
+	archive := engine.Archive{Kept: v.duty.Kept(), Due: v.duty.IsDue(status.Roster.Latest), Remote: v.duty.Remote}
 	shown, reason := v.engine.Health(status, archive, v.clock.Now())
 	return v.withClock(api.Status{
 		Condition: apiConditions[shown], Reason: v.withShortage(reason), Voting: status.Voting, StakePresent: status.Present,

@@ -61,15 +61,16 @@ func (s *supervisor) note(relay bool) {
 
 func (s *supervisor) run(ctx context.Context) error {
 	for {
-		relay, remote := s.engine.Status().Relay, s.Home.Ledger.IsRemote()
+		status := s.engine.Status()
+		relay := status.Relay
 		parts, running := errgroup.WithContext(ctx)
-		if s.reviewArchive(); relay && s.Home.History.ArchiveByStake && !s.archive.Load() {
+		if s.duty.Review(status.Roster.Latest); relay {
 			parts.Go(func() error { return s.awaitArchiveDuty(running) })
 		}
-		if relay || s.keepsHistory() {
+		if relay || status.Stopped == nil && s.duty.OutlastsRelaying(s.engine.HasBeenRelay(), store.Exists(s.duty.Files, s.duty.Directory)) {
 			parts.Go(func() error { s.keepLedgerNode(running, relay); return nil })
 		}
-		if !relay || remote {
+		if !relay || s.duty.Remote {
 			parts.Go(func() error { return s.referDesks(running) })
 		}
 		parts.Go(func() error { return s.awaitChange(running, relay) })
@@ -79,16 +80,16 @@ func (s *supervisor) run(ctx context.Context) error {
 	}
 }
 
-// keepsHistory reports whether a validator that is no relay has an archive from when it was one. That archive may have
-// blocks that nobody else has. If the ledger node is on another machine, only that knows whether it is one.
-func (s *supervisor) keepsHistory() bool {
-	home, status := &s.Home, s.engine.Status()
-	if status.Stopped != nil {
-		return false
-	} else if home.Ledger.IsRemote() {
-		return s.archive.Load() || s.engine.HasBeenRelay()
+func (s *supervisor) awaitArchiveDuty(ctx context.Context) error {
+	for {
+		restart, next := s.duty.Tick(time.Now(), s.engine.Status().Roster.Latest)
+		if restart {
+			s.log.Warn("this validator's stake now makes it an archive: it will fetch every block, and its disk fills for ever")
+			return errRoleChanged
+		} else if !sleep(ctx, time.Until(next)) {
+			return nil
+		}
 	}
-	return s.archive.Load() && store.Exists(cmp.Or(s.LedgerFS, s.FS), home.Ledger.Data)
 }
 
 func (s *supervisor) awaitChange(ctx context.Context, relay bool) error {

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/custody"
 	"github.com/tidewater-clearing/tidewater/internal/node/config"
 	"github.com/tidewater-clearing/tidewater/internal/node/console"
 	"github.com/tidewater-clearing/tidewater/internal/node/pressure"
@@ -40,8 +42,7 @@ type validator struct {
 	slewed atomic.Int64
 	// passage is where calls for the ledger node are passed on. Only the loop uses it.
 	passage string
-	// archive is set once its ledger node is known to keep every block.
-	archive atomic.Bool
+	duty    *custody.Duty
 }
 
 func runValidator(ctx context.Context, options Options, self stake.Index) error {
@@ -144,7 +145,12 @@ func (v *validator) openEngine() error {
 
 func (v *validator) assemble() {
 	v.transport.HandleIntroductions(v)
-	v.reviewArchive()
+	home := &v.Home
+	v.duty = &custody.Duty{
+		Self: v.self, Always: home.History.Archive || home.Bucket.IsSet(), ByStake: home.History.ArchiveByStake,
+		Files: cmp.Or(v.LedgerFS, v.FS), Directory: home.Ledger.Data, Remote: home.Ledger.IsRemote(),
+	}
+	v.duty.Review(v.engine.Status().Roster.Latest)
 	v.supervisor = supervisor{validator: v, changed: make(chan struct{}, 1)}
 	v.api = api.New(api.Backend{Network: v.network, Self: v.self, Status: v.describe, Evidence: v.engine.Evidence})
 	v.status = v.qualified(v.describe)

@@ -10,7 +10,6 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/tidewater-clearing/tidewater/internal/format1"
 	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
 )
 
@@ -35,6 +34,13 @@ type oldEntry struct {
 	Rejected bool
 }
 
+// A Converter gives today's form of what a journal of format 1 has of the ledger's.
+type Converter interface {
+	// Body takes an instruction, with or without its signatures.
+	Body(old []byte) ([]byte, error)
+	Account(id string) string
+}
+
 // A Migration says what Migrate has done.
 type Migration struct {
 	// IsGateway is false for a directory that is no gateway's. Converted is false for one that needed nothing.
@@ -44,11 +50,11 @@ type Migration struct {
 // Migrate converts the state of a stopped gateway from format 1, and keeps the old journal in the folder kept, within the
 // state's. One rename does it, so it can be cut short at any moment. The gateway goes over to the new chain when it is
 // first started with a genesis file that continues its old one.
-func Migrate(directory, kept string) (Migration, error) {
-	return migrate(folders{sharedDisk{}, directory}, kept)
+func Migrate(directory, kept string, to Converter) (Migration, error) {
+	return migrate(folders{sharedDisk{}, directory}, kept, to)
 }
 
-func migrate(f folders, kept string) (done Migration, _ error) {
+func migrate(f folders, kept string, to Converter) (done Migration, _ error) {
 	if names, _ := f.fs.List(f.path(stateFolder)); !slices.Contains(names, filepath.Base(journalFile)) {
 		return done, nil
 	}
@@ -67,7 +73,7 @@ func migrate(f folders, kept string) (done Migration, _ error) {
 	if err != nil || old.Progress.Format != 0 || old.Progress.Owner == "" {
 		return done, err
 	}
-	converted, err := old.convert()
+	converted, err := old.convert(to)
 	if err != nil {
 		return done, fmt.Errorf("%s: %w", f.path(journalFile), err)
 	}
@@ -86,7 +92,7 @@ func migrate(f folders, kept string) (done Migration, _ error) {
 	return done, errors.Join(j.rewrite(converted), j.close())
 }
 
-func (old *oldState) convert() (_ *state, err error) {
+func (old *oldState) convert(to Converter) (_ *state, err error) {
 	s := &old.state
 	s.Progress = old.Progress.progress
 	s.Progress.Format, s.Progress.Cursor.Height = format, old.Progress.Cursor.Height
@@ -97,7 +103,7 @@ func (old *oldState) convert() (_ *state, err error) {
 			continue
 		}
 		e := &was.entry
-		if e.Body, err = convertBody(was.Signed); err != nil {
+		if e.Body, err = to.Body(was.Signed); err != nil {
 			return nil, fmt.Errorf("the instruction %q: %w", name, err)
 		}
 		for _, request := range *cmp.Or(old.Requests.rows[name], new([]string)) {
@@ -109,19 +115,10 @@ func (old *oldState) convert() (_ *state, err error) {
 		s.setEntry(name, e)
 	}
 	for serial, p := range s.Postings.rows {
-		p.Account = format1.Rename(p.Account, format1.StandIn)
-		if p.Body, err = convertBody(p.Body); err != nil {
+		p.Account = to.Account(p.Account)
+		if p.Body, err = to.Body(p.Body); err != nil {
 			return nil, fmt.Errorf("posting %d: %w", serial, err)
 		}
 	}
 	return s, nil
-}
-
-func convertBody(old []byte) ([]byte, error) {
-	in, err := format1.ParseStart(old)
-	if err != nil {
-		return nil, err
-	}
-	in.From.ID, in.To.ID = format1.Rename(in.From.ID, format1.StandIn), format1.Rename(in.To.ID, format1.StandIn)
-	return in.Instruction.AppendBody(nil), nil
 }

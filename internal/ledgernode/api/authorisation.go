@@ -121,5 +121,8 @@ func (s *Server) inheritedAuthorisation(caller uint64, mayRead func(*instruction
 		}
 		latest = receipt.JoinByHistory(head.Finality.Append(nil), page)
 	}
-	return receipt.JoinInheritedAuthorisation(latest, use.Signed, len(use.Signatures)), nil
+	if proof := receipt.JoinInheritedAuthorisation(latest, &use.Instruction, use.Batches); proof != nil {
+		return proof, nil
+	}
+	return nil, errNotShown
 }

@@ -27,6 +27,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/storage/vault"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/harm"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
 // Migrate is set in migrate_test.go.
@@ -75,8 +76,12 @@ func TestTheHistoryFromBeforeAMigrationComesBackFromTheBucketAlone(t *testing.T)
 	name := refs.NameOf(2, "free")
 	answers := func(a *archive) string {
 		use := must.Get(a.FindInherited(name))
+		signed := receipt.JoinInheritedAuthorisation(nil, &use.Instruction, use.Batches)
+		if signed == nil {
+			t.Fatal("the signatures are gone")
+		}
 		must.Get(a.Books(2, 0, 0, 0, 1<<20))
-		return fmt.Sprint(must.Get(a.wholeFeed(2, history.Cursor{}, history.Receipts)), must.Get(a.wholeFeed(3, history.Cursor{}, history.Keys)), use.Signed, use.Leaf)
+		return fmt.Sprint(must.Get(a.wholeFeed(2, history.Cursor{}, history.Receipts)), must.Get(a.wholeFeed(3, history.Cursor{}, history.Keys)), signed, use.Leaf)
 	}
 	want := answers(first)
 	first.stop()

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
@@ -29,6 +31,40 @@ func TestAFormerKeeperStaysAnArchive(t *testing.T) {
 			t.Errorf("under table %d it is an archive: %t", step, archive)
 		}
 		files.CutPower()
+	}
+}
+
+func epochOf(stakes ...uint64) *epoch.Epoch {
+	file := &genesis.File{Parameters: genesis.Parameters{BlockInterval: 2000}}
+	for _, amount := range stakes {
+		file.Validators = append(file.Validators, genesis.Validator{Stake: amount})
+	}
+	return epoch.First(file)
+}
+
+func TestNewKeepersRestartInTurn(t *testing.T) {
+	before, after, began := epochOf(1, 1, 1, 9), epochOf(3, 3, 3, 3), time.Unix(1_800_000_000, 0)
+	for self, wait := range []time.Duration{10 * time.Second, 20 * time.Second, 0} {
+		duty, waited := &Duty{Self: stake.Index(self), ByStake: true, Files: disk.NewMemory()}, time.Duration(0)
+		duty.Review(before)
+		for now, restart := began, false; !restart && now.Sub(began) < time.Minute; {
+			if restart, now = duty.Tick(now, after); restart {
+				waited = now.Sub(began)
+			}
+		}
+		if duty.Review(after); waited != wait || duty.Kept() != (wait > 0) || duty.IsDue(after) {
+			t.Errorf("validator %d restarts after %v, and is an archive: %t", self, waited, duty.Kept())
+		}
+	}
+}
+
+func TestOnlyAnUnseenDiskStaysAnArchiveWithoutItsMark(t *testing.T) {
+	for _, remote := range []bool{false, true} {
+		duty := &Duty{ByStake: true, Files: disk.NewMemory(), Remote: remote}
+		duty.Review(epochOf(9, 1))
+		if duty.Review(epochOf(1, 9)); duty.OutlastsRelaying(false, true) != remote {
+			t.Errorf("remote: %t, kept: %t", remote, duty.Kept())
+		}
 	}
 }
 

@@ -1,57 +1,69 @@
-// Package custody decides who keeps the whole history, and keeps count of who has shown that they do.
-//
-// Any stake under a third may be lost or malicious. So the history is safe only while archives hold more than that.
 package custody
 
 import (
-	"errors"
-	"io/fs"
-	"path/filepath"
 	"slices"
+	"sync/atomic"
+	"time"
 
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
 )
 
-// MarkFile is an empty file in a ledger node's directory. It says that the node's stake has once made it an archive.
-const MarkFile = "archive"
+// gapsInATurn is how many of the longest gaps between blocks lie between the restarts of two ledger nodes that become
+// archives. Together they may hold a third of stake, so they must not all be away at once.
+const gapsInATurn = 5
 
-// Needed returns the least stake that archives must hold together: over a third.
-func Needed(table *stake.Table) uint64 { return table.Total()/3 + 1 }
+// A Duty is what a validator knows of whether its ledger node is an archive, or must become one. It has no clock.
+// Kept and IsDue are safe for concurrent use.
+type Duty struct {
+	Self stake.Index
+	// Always means that the settings make it an archive, and ByStake that they let its stake do so.
+	Always, ByStake bool
+	// Files and Directory are the ledger node's. If that is Remote, its marks can't be seen.
+	Files     disk.FS
+	Directory string
+	Remote    bool
 
-// Keepers returns the validators whose stake makes them archives: the fewest that hold what is Needed, largest first.
-// Each can tell that from the table, so a network has enough archives without anyone arranging it.
-func Keepers(table *stake.Table) []stake.Index { return table.LargestHolding(Needed(table), 1) }
+	kept      atomic.Bool
+	restartAt time.Time
+}
 
-// Assume reports whether a validator is a keeper, or has been one with this directory, and marks the directory if so.
-// A former keeper stays an archive, since those that take its place may need weeks to fetch what it has.
-func Assume(files disk.FS, directory string, table *stake.Table, self stake.Index) (archive bool, _ error) {
-	if marked := IsMarked(files, directory); marked || !slices.Contains(Keepers(table), self) {
-		return marked, nil
+// Review works out whether the next ledger node will be an archive. After a lost disk a validator first goes by the
+// founders' table, so it may have to think again.
+func (d *Duty) Review(latest *epoch.Epoch) {
+	d.restartAt = time.Time{}
+	d.kept.Store(d.Kept() && d.Remote || d.Always || HasHadBucket(d.Files, d.Directory) ||
+		d.ByStake && (IsMarked(d.Files, d.Directory) || d.place(latest) >= 0))
+}
+
+// Kept reports whether the ledger node is known to keep every block.
+func (d *Duty) Kept() bool { return d.kept.Load() }
+
+// IsDue reports whether a table obliges a relay to become an archive.
+func (d *Duty) IsDue(latest *epoch.Epoch) bool { return d.ByStake && !d.Kept() && d.place(latest) >= 0 }
+
+// Tick reports whether a relay's ledger node must now restart as an archive, since it learns what to keep only as it
+// starts. Otherwise it says when to ask again.
+func (d *Duty) Tick(now time.Time, latest *epoch.Epoch) (restart bool, next time.Time) {
+	turn := gapsInATurn * latest.Parameters.LongestGap(latest.Version)
+	if d.restartAt.IsZero() && d.IsDue(latest) {
+		d.restartAt = now.Add(time.Duration(d.place(latest)+1) * turn)
 	}
-	if err := files.MakeDirectory(directory); err != nil {
-		return true, err
+	if d.restartAt.IsZero() {
+		return false, now.Add(turn)
 	}
-	return true, disk.WriteFile(files, filepath.Join(directory, MarkFile), nil)
+	return !now.Before(d.restartAt), d.restartAt
 }
 
-// IsMarked reports whether a directory has the MarkFile. If that can't be told it says yes, so that nothing is pruned.
-func IsMarked(files disk.FS, directory string) bool {
-	return mayExist(files, filepath.Join(directory, MarkFile))
-}
-
-// BucketShelf is the folder in which an archive with a bucket has the file BucketNotes.
-const BucketShelf, BucketNotes = "bucket", "notes"
-
-// HasHadBucket reports whether a bucket has made the directory an archive's. It stays one if the bucket is taken away.
-func HasHadBucket(files disk.FS, directory string) bool {
-	return mayExist(files, filepath.Join(directory, BucketShelf, BucketNotes))
-}
-
-func mayExist(files disk.FS, path string) bool {
-	mark, err := files.Open(path)
-	if err == nil {
-		mark.Close()
+// OutlastsRelaying reports whether a validator that is no relay must still run its ledger node, whose archive may have
+// blocks that nobody else has. One on another machine alone knows whether it is an archive.
+func (d *Duty) OutlastsRelaying(hasBeenRelay, hasStore bool) bool {
+	if d.Remote {
+		return d.Kept() || hasBeenRelay
 	}
-	return !errors.Is(err, fs.ErrNotExist)
+	return d.Kept() && hasStore
 }
+
+// place returns the validator's place among the Keepers, or -1.
+func (d *Duty) place(latest *epoch.Epoch) int { return slices.Index(Keepers(latest.Table()), d.Self) }

@@ -10,7 +10,6 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
-	"github.com/tidewater-clearing/tidewater/internal/format1"
 	"github.com/tidewater-clearing/tidewater/internal/ledger"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/refs"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/histories"
@@ -78,8 +77,8 @@ func (r *Replica) LacksInherited() bool {
 // An InheritedUse is an instruction that was signed for the chain which this one continues.
 type InheritedUse struct {
 	instruction.Instruction
-	// Signed is the instruction as its desk sent it, in format 1.
-	Signed []byte
+	// Batches are those of the block that it entered, as that chain stored them.
+	Batches [][]byte
 	// Leaf is its ending on that chain, or else its first outcome. Height is that outcome's.
 	Leaf   []byte
 	Height uint64
@@ -102,27 +101,13 @@ func (r *Replica) FindInherited(name refs.Name) (use InheritedUse, err error) {
 			use.Leaf, use.Height = block.Outcomes[place.Index].Leaf, place.Height
 		}
 		if block.Outcomes[place.Index].UsesRef {
-			err := r.findOldSignatures(&use, place.Height)
+			if use.Instruction, _, _, err = instruction.DecodeLeaf(use.Leaf); err == nil {
+				use.Batches, err = r.shelves.inherited.BatchesOf(place.Height)
+			}
 			return use, err
 		}
 	}
 	return use, store.ErrNotFound
-}
-
-func (r *Replica) findOldSignatures(use *InheritedUse, height uint64) (err error) {
-	if use.Instruction, _, _, err = instruction.DecodeLeaf(use.Leaf); err != nil {
-		return err
-	}
-	batches, err := r.shelves.inherited.BatchesOf(height)
-	for _, data := range batches {
-		if batch, err := format1.ParseBatch(data); err == nil && use.Signed == nil {
-			use.Signed = batch.FindSigned(&use.Instruction)
-		}
-	}
-	if use.Signed == nil {
-		return cmp.Or(err, ErrUnsigned)
-	}
-	return nil
 }
 
 // ProveInherited returns the page that shows just that use's outcome in a member's history, and the block that proves it.
