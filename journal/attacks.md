@@ -244,7 +244,7 @@ We only read, and did not attack, the links' quotas, guests, full relays, stand-
 
 [The results on 2,000 validators](performance/earlier.md#under-attack) are the newest. What follows is the first run.
 
-The bench has the strategies that need no shared keys ([bench.md](../docs/bench.md#misbehaviour)). This is the scenario `attacks` with 40 equal validators, 12 of them attacking, at
+The bench has the strategies that need no shared keys ([bench.md](../docs/specification/workloads.md#misbehaviour)). This is the scenario `attacks` with 40 equal validators, 12 of them attacking, at
 500 transfers a second on one busy machine. It is one run, at aff6a2d, before the repairs to consensus and most of those to the mempool. These attackers are not chosen by the schedule.
 
 | For a minute | p99 | Worst |

@@ -29,7 +29,7 @@ Running the second checker on a small record showed two weaknesses at once. It c
 
 At first a restarted validator counted once it said that it voted. We saw the loophole, that a network which never comes back is never owed
 anything, and closed only its far end, with `votes-again`. The near end stayed open: on 2,000 validators a power cut made desks wait 62 s after
-70% had restarted, and both instruments passed it. Now both go by the clock ([the rule](../docs/bench.md#who-is-connected-and-what-is-late)).
+70% had restarted, and both instruments passed it. Now both go by the clock ([the rule](../docs/specification/workloads.md#who-is-connected-and-what-is-late)).
 
 | Choice | Taken | Why not the other |
 |---|---|---|

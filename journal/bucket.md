@@ -70,3 +70,7 @@ An archive indexed refs in the queue that saves checkpoints, and up to 16 steps 
 ## What a returning node fetches for refs
 
 A whole checkpoint of a ledger with 600 accounts and 180 members, at its largest during 7 million refs, was 78 MB with blocks of 6,000 and 65 MB with blocks of 100,000. The members' heads are under 0.2 MB of that. Blocks that it skipped come later, in the background.
+
+## A hundred million transfers
+
+One run of `OldHistory` with `-days 63`, before statements were made faster: a start took 0.3 s, an old receipt 0.5 s, and statements of 10,000, 83,000 and 640,000 movements 1.2, 1.8 and 5.0 s. A new archive took up the history in 0.7 s.

@@ -3,7 +3,7 @@
 These were the figures of release 0.1. [Those of earlier designs](performance/earlier.md), [the comparison with CometBFT](performance/one-machine.md) and [the fault trials](performance/faults.md) have pages of their own, and have not been repeated.
 
 A transfer's *wait* runs from when the workload says to send it until its desk has verified the receipt. With 2 s blocks, the unluckiest transfer waits 2 s for the next block,
-and then for the votes on that block and on its closing block. *p99* is the wait that only the slowest 1% exceed. A *row* is one transfer of a workload, and it is *late* if it waited 10 s with 70% of stake connected, by [the bench's rule](../docs/bench.md#who-is-connected-and-what-is-late).
+and then for the votes on that block and on its closing block. *p99* is the wait that only the slowest 1% exceed. A *row* is one transfer of a workload, and it is *late* if it waited 10 s with 70% of stake connected, by [the bench's rule](../docs/specification/workloads.md#who-is-connected-and-what-is-late).
 
 No run gave a desk a wrong outcome. Some had late rows: see [where the promises are not kept](../docs/known-issues.md).
 
@@ -64,7 +64,7 @@ We wanted to halve a relay's CPU, and took off a third. [The journal](relay-cpu.
 
 With [every height forced into emergency mode](performance/small-machines/emergency.json) (`--force-emergency`), the p99 was 3.41 s and the worst wait 4.08 s. The busiest validator took 0.092 core and sent 310 KB/s, against 0.089 and 281 when healthy.
 
-In [the scenario `attacks`](performance/small-machines/attacks.json), the largest 30% of stake misbehaves in one way after another, for a minute each. No row was late. [bench.md](../docs/bench.md#misbehaviour) describes the attacks.
+In [the scenario `attacks`](performance/small-machines/attacks.json), the largest 30% of stake misbehaves in one way after another, for a minute each. No row was late. [bench.md](../docs/specification/workloads.md#misbehaviour) describes the attacks.
 
 | The first set of VMs | p99 | Worst | The busiest honest validator: cores, and KB/s sent and received |
 |---|---|---|---|

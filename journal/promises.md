@@ -577,7 +577,7 @@ and it no longer takes the nodes' word for the tables. Two attested blocks of on
 
 The second checker and the audit judged every run below. **No run gave a wrong answer, and no node's final height fell. The 10 s promise was missed
 in three cases: a one-way cut during a burst, a stall's backlog on too few processors, and stake that was needed while still banned.** The first and the last [have been repaired since](#after-the-repairs).
-Waits are timed by [the rule](../docs/bench.md#who-is-connected-and-what-is-late),
+Waits are timed by [the rule](../docs/specification/workloads.md#who-is-connected-and-what-is-late),
 so a stall's backlog counts from when 70% is connected again.
 
 ### On 2,000 validators

@@ -19,7 +19,7 @@ import (
 
 const benchHelp = `Start one validator process for each row of stake.csv, play the transfers and faults on
 schedule through the public API, and write the results. A broken promise makes the exit status
-non-zero. docs/bench.md describes the files.
+non-zero. docs/specification/workloads.md describes the files.
 
 On many machines, run the same command on each with its own --host, then merge their output
 directories with ` + "`tidelab report`."

@@ -20,7 +20,7 @@ func newISO20022Command() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "iso20022",
 		Short: "Connect a back office through ISO 20022 messages",
-		Long:  "Connect a back office through ISO 20022 messages. docs/iso20022.md lists the messages and their fields.",
+		Long:  "Connect a back office through ISO 20022 messages. docs/iso20022.md lists the messages.",
 	}
 	command.AddCommand(newGatewayCommand(), newCheckMessagesCommand())
 	return command

@@ -7,6 +7,6 @@
 **Cause.** The reader of CSV files ignored the fields beyond the header's.
 
 **Fix.** Such a line is refused, and so is a header that names a column twice. The founders' and operators' files may have no unknown column either, since `unsolicted` was ignored, and every account then refused deliveries.
-A workload's files still may, as [their format](../../docs/bench.md#in) promises.
+A workload's files still may, as [their format](../../docs/specification/workloads.md#in) promises.
 
 **Test.** `TestAFileThatCannotBeReadExactlyIsRefused`

@@ -19,7 +19,7 @@
 So it was not votes, nor copies of batches, which were an eighth of what arrived. The kernel shares cores by process, and the ledger nodes that the chain ran on got a tenth of a core each.
 A block of the backlog then took 10 s. Rivals and empty blocks followed, but only after that.
 
-**Fix.** In part. A relay whose own start had to wait for a core [puts off its ledger node's start](../../docs/storage.md#returning-in-a-crowd), by a random time that is longer the less stake it has. The wait shrinks tenfold once the chain stands still.
+**Fix.** In part. A relay whose own start had to wait for a core [puts off its ledger node's start](../../docs/specification/storage.md#returning-in-a-crowd), by a random time that is longer the less stake it has. The wait shrinks tenfold once the chain stands still.
 The first fix drew that wait once, and never looked at the machine again. After a power cut of 30 validators on cores that were half idle, five relays answered no desk for 25 to 28 s. Idle cores now shorten the wait twentyfold, and in the same case all were back within 10 s. The figures below are from before that.
 No priority changes, and no ledger node that runs is held back, so [bug 22](bug-22-returning-nodes-starved.md) stays mended.
 And a ledger node that is back divides the rate at which it repairs its history by its machine's slowdown. Every archive that returns fetches again what it skipped, and indexes it, which was about half as much work as following the chain.

@@ -70,7 +70,7 @@ The busiest relay sent 12.5 MB/s, and the median one 86 KB/s.
 
 ## Changing the table
 
-A *row* is one transfer of the workload. It is *late* if it waited 10 s with 70% of stake connected, by [the bench's rule](../../docs/bench.md#who-is-connected-and-what-is-late). These runs are pinned.
+A *row* is one transfer of the workload. It is *late* if it waited 10 s with 70% of stake connected, by [the bench's rule](../../docs/specification/workloads.md#who-is-connected-and-what-is-late). These runs are pinned.
 
 | | p99 | Worst | Late rows | Commit |
 |---|---|---|---|---|
@@ -149,7 +149,7 @@ These are newer, and add changes of the table and waiting trades (`--lifecycle 0
 ## Under attack
 
 30% of stake misbehaves in one way after another, for a minute each (`--scenario attacks`). The target is a p99 of 6 s and a worst wait of 10 s.
-[bench.md](../../docs/bench.md#misbehaviour) describes the attacks.
+[bench.md](../../docs/specification/workloads.md#misbehaviour) describes the attacks.
 
 | Attack | p99 | Worst | Commit |
 |---|---|---|---|

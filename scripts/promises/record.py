@@ -1,4 +1,4 @@
-"""Reads a workload and the raw record of a run, as docs/bench.md describes them."""
+"""Reads a workload and the raw record of a run, as docs/specification/workloads.md describes them."""
 import csv
 import gzip
 import json

@@ -1,7 +1,7 @@
 // Package workload reads and writes what a test network is founded on and then plays:
 // a stake table, opening positions, timed transfers and timed faults.
 //
-// The file formats are a public interface, described in docs/bench.md. Reading
+// The file formats are a public interface, described in docs/specification/workloads.md. Reading
 // is strict about what cannot be played and lenient about the rest: a transfer
 // that no ledger would accept is still a row, to be rejected by the admission check.
 package workload

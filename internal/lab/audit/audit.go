@@ -85,7 +85,7 @@ type Findings struct {
 	// Gaps says what is missing from the record, such as the reports of some validators. Gaps weaken every verdict of
 	// Kept.
 	Gaps []string `json:"gaps,omitempty"`
-	// Late counts the rows that are late as docs/bench.md defines it.
+	// Late counts the rows that are late as docs/specification/workloads.md defines it.
 	Late int `json:"late"`
 	// Presence says how much stake was connected, in order of time and up to the end of the run.
 	Presence []Presence `json:"-"`

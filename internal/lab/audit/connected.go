@@ -6,7 +6,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/devnet/workload"
 )
 
-// This file says who is connected, as docs/bench.md defines it. It goes by the times in the schedule, so neither a
+// This file says who is connected, as docs/specification/workloads.md defines it. It goes by the times in the schedule, so neither a
 // validator's word nor a slow bench can change the answer, and faults that are due at the same moment leave no gap
 // between them.
 

@@ -25,7 +25,7 @@ func cutInto(at workload.Millis, sides ...[]int) workload.Fault {
 	return workload.Fault{At: at * 1000, Action: workload.Partition, Sides: sides}
 }
 
-// These cases pin the rule of docs/bench.md.
+// These cases pin the rule of docs/specification/workloads.md.
 var connectedness = map[string]struct {
 	faults []workload.Fault
 	// newBlock is when a block is first heard of, if not zero.

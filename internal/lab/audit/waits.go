@@ -85,7 +85,7 @@ func (r *run) owedWaits() (calm, attacked []wait) {
 	return calm, attacked
 }
 
-// lateRows counts the rows that are late as docs/bench.md defines it: each row has one wait, which any answer ends. The
+// lateRows counts the rows that are late as docs/specification/workloads.md defines it: each row has one wait, which any answer ends. The
 // checks of the 10 s promise are stricter. They also ask for a timely first receipt for a row that is told to wait, and
 // don't accept a rejection as the answer to a valid row.
 func (r *run) lateRows() (late int) {

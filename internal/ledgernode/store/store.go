@@ -12,7 +12,7 @@
 //     disk, so the node stops, and the next Open sorts it out.
 //
 // The one thing that can't be fetched again, the record of a validator's own
-// votes, is in package signing. docs/storage.md describes the files.
+// votes, is in package signing. docs/specification/storage.md describes the files.
 package store
 
 import (

@@ -1,6 +1,6 @@
 // Package record is what one machine writes down during a run: what it sent and
 // got back, what its validators reported and cost, and when faults were played.
-// It draws no conclusions. docs/bench.md describes the files.
+// It draws no conclusions. docs/specification/workloads.md describes the files.
 //
 // Entries are written as they happen, so a machine that loses power keeps all
 // but its last second.
