@@ -25,6 +25,38 @@ On four real runs, one with 1,141 late rows, every field of the old `report.json
 
 Running the second checker on a small record showed two weaknesses at once. It crashed on a receipt whose row had no answer. And `doctor.py` falsified a file's last line, which may have nothing to be held against.
 
+## One set of rules
+
+`scripts/promises/ledger.py` replayed the load under its own copy of the rules, so each new rule was taught twice, and it knew neither repos nor cut-offs for trades that wait. The audit stays: it judges every run, allows for unanswered rows, and handles millions. The Python checker now runs `tidelab audit` on the record, and `doctor.py` gives it each doctored copy. No falsehood in `doctor.py` was changed, and each must still break the check of its name.
+
+We first thought that the audit already had everything. It lacked the seven rules in bold.
+
+| Python's check | Now | Doctored in Go |
+|---|---|---|
+| `admission` | `door` | as before |
+| `outcomes` | `outcomes`. **A trade has a first try before it lapses** (`mayLapse`). **An immediate row after the cut-off has no other refusal** (`hasMissedCutOff`) | "lapsed with its cover, and never tried"; `TestARowMissesTheCutOff…` |
+| Its rule that only a flooder meets a quota | stays, as `expect_no_full_quota`: it is a fact of the cases | |
+| `retries` | `retries`, **for every answer of a row** and not only its first | "a row confirmed anew after a power cut" |
+| `refs-once` | `refs` | as before |
+| `positions`, `netting`, `due` | the same names | as before |
+| `reasons` | **`reasons`** | "a step that names the wrong shortage" |
+| `waiting` | `waiting`, **with no trade covered for over 10 heights** (`queue.go`) | "covered for eleven heights" |
+| `steps` | `steps`. **A short trade that doesn't wait ends by the clock** | "a trade that doesn't wait is short…" |
+| `both-sides` | `both-sides`, **also if the buyer's side alone was refused** | "the buyer's side expires…" |
+| `only-delays` | `expected`, which leaves out fewer rows | as before |
+| `proven-positions` | stays in `audit.py`, as a sum of receipts | |
+
+The audit is more lenient than that replay in these places, where the replay would have blamed a right run:
+
+- A shortage is accepted if the clock was behind and the credit came after the clock's time. So is `expired` once the client's own expiry has passed.
+- A covered trade's heights don't count while over 10,000 trades wait and the clock is behind, or once a cut-off has put it off. With blocks under 400 ms it has the heights of two seconds.
+
+The sound record of the audit's tests had two steps "awaiting cash" that were false, which `reasons` found. They now await their turn. Four doctored records break one more promise than they did.
+
+The time promises, receipts' bytes and nodes' reports are still judged by both. Those are no rules of settlement, and two readings of them have found bugs.
+
+`turns` had passed any wait in a block that was dated at a due time, since the waiting instruction's own ending counted as the work ahead of it. It now asks for another outcome of the clock as of that time, in that block or later, from an instruction that didn't begin to wait in it or later. `test_market.py` has the doctored records.
+
 ## Who is connected
 
 At first a restarted validator counted once it said that it voted. We saw the loophole, that a network which never comes back is never owed
