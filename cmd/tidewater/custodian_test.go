@@ -5,6 +5,7 @@ package main
 import (
 	"fmt"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -148,7 +149,15 @@ R-3;DELIVER;0;0;3;1;%[1]s;100;EUR;2,50;;;FALSE
 	expect("status --key 0.key --wait "+claim, "outcome settled", "")
 	expect("status --key 3.key "+claim, "outcome settled", "")
 	expect("status --key 2.key "+claim, "", "no such market claim")
-	expect("export --key 3.key", claim, "")
+	if row := regexp.MustCompile(claim + ".*").FindString(expect("export --key 3.key", claim, "")); !strings.Contains(row, ",FAIL,") {
+		t.Errorf("the claim's row doesn't name its trade: %s", row)
+	}
+	expect("statement --key 3.key --proof day.json --from "+fmt.Sprint(day), claim, "")
+	proven, newTerms := string(must.Get(os.ReadFile("day.json"))), regexp.MustCompile(`,\s*"(claim_for|securities_account)": "[^"]*"`)
+	must.Do(os.WriteFile("earlier.json", []byte(newTerms.ReplaceAllString(proven, "")), 0o600))
+	must.Do(os.WriteFile("false.json", []byte(strings.ReplaceAll(proven, `"claim_for": "FAIL"`, `"claim_for": "OTHER"`)), 0o600))
+	expect("verify day.json earlier.json", "earlier.json: verified", "")
+	expect("verify false.json", "NOT VERIFIED", "did not verify")
 	for _, member := range []string{"0", "2", "3"} { // A statement's closing positions follow from its movements alone.
 		statement := expect(fmt.Sprint("statement --key ", member, ".key --from ", day), "", "")
 		held := strings.Join(strings.Fields(expect("positions --key "+member+".key", "", "")), " ")

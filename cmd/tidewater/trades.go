@@ -2,11 +2,13 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"text/tabwriter"
 	"time"
@@ -51,7 +53,13 @@ Check the terms against your own record before you match them.`,
 					return err
 				}
 				defer open.Close()
-				return (&tradeList{open: open, file: c.Verifier().Genesis(), member: signer.Member}).print(command, d.json)
+				list := &tradeList{open: open, file: c.Verifier().Genesis(), member: signer.Member}
+				if err := list.print(command, d.json); err != nil || d.json || open.Len == 0 {
+					return err
+				}
+				ctx, cancel := context.WithTimeout(ctx, cmp.Or(d.timeout, math.MaxInt64))
+				defer cancel()
+				return list.nameCounterparties(ctx, c, command.ErrOrStderr())
 			})
 		},
 	}
@@ -88,11 +96,27 @@ func (l *tradeList) print(command *cobra.Command, asJSON bool) error {
 	if err := errors.Join(write(output), output.Flush()); err != nil {
 		return err
 	}
-	if !asJSON {
-		nameCounterparties(command.ErrOrStderr(), l.file, l.member, l.parties)
-	}
 	if l.unmatched.IsPartial() {
 		command.PrintErrln("note: with so many unmatched sides, only each member's oldest were searched for near matches.")
+	}
+	return nil
+}
+
+func (l *tradeList) nameCounterparties(ctx context.Context, c *client.Client, output io.Writer) error {
+	members, err := c.Members(ctx)
+	if err != nil {
+		return fmt.Errorf("the trades are listed, but not who their members are: %w", err)
+	}
+	for _, m := range members {
+		if !l.parties[m.ID] {
+			continue
+		}
+		if m.ID != l.member && m.Name != "" {
+			fmt.Fprintf(output, "Member %d is %s.\n", m.ID, printable(m.Name))
+		}
+		if m.Suspended {
+			fmt.Fprintf(output, "Member %d is suspended.\n", m.ID)
+		}
 	}
 	return nil
 }

@@ -176,7 +176,10 @@ func TestALinkBindsOnlyToWhatItsSenderAndApproverCanHaveRead(t *testing.T) {
 	f.run(bonds+"--key members/2.key --ref MEANT --with OLD --link-colleague", "step awaiting a linked trade", "link_colleague true")
 
 	f.run(bonds+"--key anna.key --ref SWAP --with BACK", "step awaiting approval")
-	f.run("trades --key members/2.key", "Member 4 is member4.")
+	f.run("trades --key members/2.key", "Member 4 is member4.", "no suspended")
+	f.run("suspend --key members/1.key --ref SU --member 4")
+	f.run("trades --key members/2.key", "Member 4 is suspended")
+	f.run("reinstate --key members/1.key --ref RE --member 4")
 	f.run("approve SWAP --key members/2.key", fails, "nothing was signed")
 	f.run(cent+"--ref BACK --with SWAP", "step awaiting a linked trade")
 	f.run("approve SWAP --key members/2.key", "It settles with this trade", "amount 0.01")

@@ -2,9 +2,7 @@ package main
 
 import (
 	"fmt"
-	"io"
 
-	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
@@ -28,15 +26,6 @@ func fieldsForPeople(r *receipt.Receipt) []receipt.Field {
 		}
 	}
 	return fields
-}
-
-// nameCounterparties prints the names of the founders that a member's open trades are with.
-func nameCounterparties(output io.Writer, file *genesis.File, member uint64, named map[uint64]bool) {
-	for _, founder := range file.Members {
-		if named[founder.ID] && founder.ID != member && founder.Name != "" {
-			fmt.Fprintf(output, "Member %d is %s.\n", founder.ID, printable(founder.Name))
-		}
-	}
 }
 
 // mayHaveSwept is true of the endings that a standing sweep can have. They don't say what it has moved.

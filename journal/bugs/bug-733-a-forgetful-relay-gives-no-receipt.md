@@ -2,8 +2,8 @@
 
 **Found by** new seeds of the simulator.
 
-**How it shows.** With changes of the table and a ledger that remembers few refs, one relay answered a repeated request for 90 s with "has been used, perhaps by this very instruction". That is true, but it had the block.
+**How it shows.** With changes of the table and a ledger that remembers few refs, an archive answered a repeated request for 90 s with "has been used, perhaps by this very instruction". That is true, but in the end it had the block.
 
-**Cause.** Not traced, and no fix was tried. `a91b0975` fails on that seed too.
+**Cause.** Traced at `76608ced`, and `refs_kept` is not it. The archive had skipped from height 9 to a checkpoint at 304, and was still repairing: four blocks a second, with one pause of 15 s. It had had that block for only 1.4 s, and 12 heights were missing yet. Its index goes back over repaired blocks only after a pass, and the places in memory are read from the newest down, so both waited for those. The fault is that 295 small blocks took over 90 s. Why is not traced, and no fix was tried.
 
 **Test.** `TestAForgetfulRelayFindsEveryReceiptWhoseBlockItHas` fails at `76608ced`. Its seed has gone another way since, so it no longer shows the bug. It must still break no other promise.

@@ -4,6 +4,8 @@
 
 **How it shows.** In a run with rival blocks and emptied directories, one validator went over the judge's budget. The run stops there.
 
-**Cause.** Not traced, and no fix was tried. `a91b0975` fails on that seed too.
+**Cause.** Traced at `76608ced`, and rivals are not it. The validator had been frozen for 19 s. It then read the messages of 84 heights in 0.7 s, and went through each height in turn, at about 4 checks a height where the budget gives 24. The judge credits a height when the network ratifies it, and keeps no credit, so that of the freeze was gone.
+
+Either the validator should skip to the newest certificate that waits for it, or the judge should charge a held packet as of its arrival. The second changes a limit of a fault test, so it needs someone else's check. Neither was tried.
 
 **Test.** `TestRivalBlocksCostNoMoreChecksThanTheBudget` fails at `76608ced`. Its seed has gone another way since, so it no longer shows the bug. It must still break no other promise.

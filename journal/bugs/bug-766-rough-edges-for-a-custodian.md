@@ -4,13 +4,11 @@
 
 **Done.** [The console's faults](../review-of-fresh-reads.md#the-console) are mended, except that a long list gives no total. `trades --json` gives a repo's closing leg its own direction, amount and time: `TestAClosingLegIsListedAsItSettles`.
 
-**Left.** These have not been tried again since:
+`trades` names a suspended member: `TestALinkBindsOnlyToWhatItsSenderAndApproverCanHaveRead`. A claim's row has `claim_for`, and a statement without it still verifies: `TestADayOfCollateralAndCashAddsUp`. A cash message that is not read gets a `camt.025`: `TestACashMessageThatIsNotReadGetsACashReply`. The gateway has alerts: `TestPrometheusRaisesTheAlertsThatAreDue`.
 
-- `trades` doesn't say that a counterparty is suspended.
-- A claim's row in a statement doesn't name its trade.
+**Left.** These are missing features. The first takes a new call and a new kind of instruction, and the second new signed bytes.
+
 - No command lists or closes accounts.
 - `pay` carries no remittance reference but the sender's ref.
-- The gateway answers a cash query that it doesn't support with a securities message, `sese.024`.
-- `deploy/alerts.yml` has no rule for the gateway.
 
-**Test.** None yet for what is left.
+**Test.** None for what is left.

@@ -95,3 +95,13 @@ func TestABuyerIsToldOfItsMarketClaimAndCanHoldIt(t *testing.T) {
 	o.expectCash("camt.053 10000.00C 10000.00C\ncamt.054 20.00D INTR\ncamt.054 10.00C INTR\ncamt.054 50.00C INTR")
 	o.validate()
 }
+
+func TestACashMessageThatIsNotReadGetsACashReply(t *testing.T) {
+	o := inMemory(t)
+	o.sendAndSettle("query", []byte(`<Document xmlns="urn:iso:std:iso:20022:tech:xsd:camt.003.001.08"><GetAcct><MsgHdr><MsgId>Q-1</MsgId></MsgHdr></GetAcct></Document>`))
+	o.expectCash("camt.025.query")
+	if lacks := messagetest.Lacks(o.cash[0].data, "<OrgnlMsgId><MsgId>Q-1<.*REJECTED.*camt.050 are read"); lacks != "" {
+		t.Errorf("there is no %s", lacks)
+	}
+	messagetest.Validate(t, o.cash[0].data)
+}

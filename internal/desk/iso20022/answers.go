@@ -23,7 +23,7 @@ func (m *Message) Reject(request int, faults Faults) Reply {
 		return m.adviseRequest(request, reasons("Rjctd", faults...))
 	}
 	ref := referenceOrNone(m.body.textAt("TxId"))
-	if m.Kind == WithdrawalRequest {
+	if m.Kind == WithdrawalRequest || m.isOtherCash {
 		return m.acknowledge("REJECTED", faults)
 	}
 	if m.Kind == RepoInstruction {

@@ -105,6 +105,9 @@ type Message struct {
 
 	definition string
 	restricted bool
+	// isOtherCash marks a cash message of a kind that is not read, and otherID is its MsgId.
+	isOtherCash bool
+	otherID     string
 	// header is the AppHdr. wrapper is the file's outermost element, if the AppHdr is a child of it.
 	header, wrapper *element
 	body            *element
@@ -127,7 +130,10 @@ func Parse(data []byte) (*Message, Faults) {
 	}
 	parts, body := definitionPattern.FindStringSubmatch(documents[0].namespace), documents[0].chosen()
 	if parts == nil || body == nil || definitions[Kind(parts[1])].root != body.name || definitions[Kind(parts[1])].full != "" {
-		return m, fault("OTHR", "The Document's namespace is '%.70s', and only sese.020, 023, 030 and 033, semt.013 and 021, and camt.050 are read.", documents[0].namespace)
+		if m.isOtherCash = parts != nil && strings.HasPrefix(parts[1], "camt."); m.isOtherCash && body != nil {
+			m.otherID = body.textAt("MsgHdr/MsgId", "GrpHdr/MsgId")
+		}
+		return m, fault("OTHR", "Only sese.020, 023, 030 and 033, semt.013 and 021, and camt.050 are read, and the Document's namespace is '%.70s'.", documents[0].namespace)
 	}
 	m.Kind, m.definition, m.restricted, m.body = Kind(parts[1]), parts[0], parts[2] == "002", body
 	if m.Kind == RepoInstruction {

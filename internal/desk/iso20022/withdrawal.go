@@ -56,7 +56,7 @@ func (m *Message) CheckIsDue(today instruction.Date) Faults {
 	return nil
 }
 
-// acknowledge returns the camt.025 for a camt.050. Its statuses are proprietary, since ISO's list is not in the schema.
+// acknowledge returns the camt.025 for a cash message. Its statuses are proprietary, since ISO's list is not in the schema.
 func (m *Message) acknowledge(status string, why Faults) Reply {
 	const longest = 140
 	handling := list(leaf("ReqHdlg/Sts/Prtry", status))
@@ -67,7 +67,7 @@ func (m *Message) acknowledge(status string, why Faults) Reply {
 		sentence := outsideCharacterSet.ReplaceAllString(f.Sentence, "?")
 		handling = append(handling, group("ReqHdlg", leaf("Sts/Prtry", status), leaf("StsRsn/Rsn/Prtry", f.Code), leaf("Desc", sentence[:min(len(sentence), longest)])))
 	}
-	original := list(leaf("OrgnlMsgId/MsgId", referenceOrNone(m.body.textAt("MsgHdr/MsgId"))), leaf("OrgnlPmtId/PrtryId", m.TransactionID()))
+	original := list(leaf("OrgnlMsgId/MsgId", referenceOrNone(cmp.Or(m.body.textAt("MsgHdr/MsgId"), m.otherID))), leaf("OrgnlPmtId/PrtryId", m.TransactionID()))
 	return Reply{Kind: WithdrawalReceipt, cause: m, body: list(group("RctDtls", join(original, handling)...))}
 }
 

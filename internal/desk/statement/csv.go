@@ -17,7 +17,7 @@ import (
 
 var columns = []string{"entry", "height", "account", "asset", "quantity", "kind", "ref", "counterparty", "time", "sender", "reason",
 	"id", "date", "at_fault", "direction", "isin", "currency", "amount", "trade_date", "settlement_date",
-	"common_ref", "client", "counterparty_account", "counterparty_client", "securities_account"}
+	"common_ref", "client", "counterparty_account", "counterparty_client", "securities_account", "claim_for"}
 
 // A Table writes the rows of a statement or an export as CSV. An export has one more column, for each movement's cursor.
 type Table struct {
@@ -59,7 +59,7 @@ func (t *Table) write(first []string, terms *Terms) {
 			amount = instruction.FormatAmount(terms.Currency, terms.Amount)
 		}
 		copy(rest, []string{terms.Direction, terms.ISIN, terms.Currency, amount, formatDate(terms.TradeDate), formatDate(terms.SettlementDate),
-			harmless(terms.CommonRef), harmless(terms.Client), harmless(terms.CounterpartyAccount), harmless(terms.CounterpartyClient), harmless(terms.SecuritiesAccount)})
+			harmless(terms.CommonRef), harmless(terms.Client), harmless(terms.CounterpartyAccount), harmless(terms.CounterpartyClient), harmless(terms.SecuritiesAccount), harmless(terms.ClaimFor)})
 	}
 	_ = t.lines.Write(t.row) // Flush reports any failure.
 }

@@ -28,12 +28,17 @@ func unsettledAsAtFirst(open receipt.OpenInstruction, member uint64, calendar ge
 	return u
 }
 
-// withoutSecuritiesAccounts returns a statement as release 0.2 wrote it. That said less of shared cash, but nothing false.
-func (s *AccountStatement) withoutSecuritiesAccounts() *AccountStatement {
+// withFewerTerms returns a statement as release 0.2 wrote it. That said less of shared cash and of claims, but nothing false.
+func (s *AccountStatement) withFewerTerms() *AccountStatement {
 	earlier := *s
-	earlier.Movements = slices.Clone(s.Movements)
+	earlier.Movements, earlier.Failed, earlier.Waiting = slices.Clone(s.Movements), slices.Clone(s.Failed), slices.Clone(s.Waiting)
 	for i := range earlier.Movements {
-		earlier.Movements[i].SecuritiesAccount = ""
+		earlier.Movements[i].SecuritiesAccount, earlier.Movements[i].ClaimFor = "", ""
+	}
+	for _, rows := range [][]Unsettled{earlier.Failed, earlier.Waiting} {
+		for i := range rows {
+			rows[i].ClaimFor = ""
+		}
 	}
 	return &earlier
 }

@@ -27,6 +27,8 @@ type Terms struct {
 	CounterpartyClient  string `json:"counterparty_client,omitempty"`
 	// SecuritiesAccount is the one for which a movement of cash was made, if that shares another's cash.
 	SecuritiesAccount string `json:"securities_account,omitempty"`
+	// ClaimFor is the ref of the deliverer's instruction that has raised a market claim.
+	ClaimFor string `json:"claim_for,omitempty"`
 }
 
 // A Rate is so many minor units for so many bonds.
@@ -39,6 +41,9 @@ type Rate struct {
 func termsOf(in *instruction.Instruction, side instruction.Sides, amount uint64) Terms {
 	matching := in.Schedule.Matching
 	t := Terms{Sender: in.Sender(), ISIN: in.ISIN, Currency: in.Currency, Amount: amount, TradeDate: in.Schedule.Traded, CommonRef: matching.CommonRef}
+	if in.Kind == instruction.Claim {
+		t.ClaimFor = in.Target
+	}
 	switch side {
 	case instruction.FromSide:
 		t.Direction, t.Client, t.CounterpartyAccount, t.CounterpartyClient = "deliver", matching.FromClient, in.To.ID, matching.ToClient

@@ -1,5 +1,5 @@
 # Cases for `promtool test rules`.
-rule_files: [../../../deploy/alerts.yml]
+rule_files: [../../../deploy/alerts.yml, ../../../deploy/gateway-alerts.yml]
 tests:
   - name: Of two observers that have restarted, one never gets a block.
     interval: 15s
@@ -28,3 +28,15 @@ tests:
         exp_samples:
           - {labels: '{alertname="TidewaterOnStandby",instance="on"}', value: 1}
           - {labels: '{alertname="TidewaterNoStandby",instance="lost"}', value: 1}
+  - name: One gateway is down, one is unhealthy, and one is well.
+    interval: 15s
+    input_series:
+      - {series: 'up{job="tidewater-gateway",instance="down"}', values: 0x20}
+      - {series: 'tidewater_gateway_healthy{job="tidewater-gateway",instance="late"}', values: 0x20}
+      - {series: 'tidewater_gateway_healthy{job="tidewater-gateway",instance="well"}', values: 1x20}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{alertname="TidewaterGatewayDown",instance="down"}', value: 1}
+          - {labels: '{alertname="TidewaterGatewayUnhealthy",instance="late"}', value: 1}
