@@ -53,6 +53,9 @@ The audit is more lenient than that replay in these places, where the replay wou
 
 The sound record of the audit's tests had two steps "awaiting cash" that were false, which `reasons` found. They now await their turn. Four doctored records break one more promise than they did.
 
+On one record of `quick`, the old checker and the new each noticed all 109 falsehoods, in 51 and 48 s. The new checks raised no false alarm in one run each of `night-desks`, `repo-night` at 0.15, `deep-book` at 0.02, an outage with blocks of 100 ms, and a stall with both cut-offs.
+That `night-desks`, on shared cores, broke `commands-in-time`: 7 of 103 commands were late, and those shown were modifications that awaited their turn for up to 15 s. That check allows nothing for a night.
+
 The time promises, receipts' bytes and nodes' reports are still judged by both. Those are no rules of settlement, and two readings of them have found bugs.
 
 `turns` had passed any wait in a block that was dated at a due time, since the waiting instruction's own ending counted as the work ahead of it. It now asks for another outcome of the clock as of that time, in that block or later, from an instruction that didn't begin to wait in it or later. `test_market.py` has the doctored records.
