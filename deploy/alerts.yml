@@ -114,6 +114,11 @@ groups:
         labels: {severity: page}
         annotations: {summary: "The chain's time is far from the clock of {{ $labels.instance }}. Its /health says how far."}
 
+      - alert: TidewaterUnapprovedBuild
+        expr: tidewater_condition{condition="unapproved_build"} == 1
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} runs a build that is not approved, and vouches for no block. Put an approved one back."}
+
       - alert: TidewaterClockJumped
         expr: max_over_time(tidewater_clock_jumped[5m]) == 1
         labels: {severity: page}

@@ -7,6 +7,7 @@ import (
 	"io"
 	"strings"
 	"text/tabwriter"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -60,6 +61,10 @@ func printGovernance(output io.Writer, s governance.Summary) error {
 	fmt.Fprintf(table, "\nepoch\t%d, at height %d\nversion\t%d\n", s.Epoch, s.Height, s.Version)
 	fmt.Fprintf(table, "operators\t%s; %d must sign\n", listMembers(s.Operators), s.Threshold)
 	fmt.Fprintf(table, "issuers\t%s\ncash agents\t%s\n", listMembers(s.Issuers), listMembers(s.CashAgents))
+	if len(s.Builds) > 0 {
+		fmt.Fprintf(table, "approved builds\t%s\n", strings.Join(s.Builds, " "))
+		fmt.Fprintf(table, "canaries\t%v, for trials of %v\n", s.Canaries, time.Duration(s.TrialSeconds)*time.Second)
+	}
 	fmt.Fprintf(table, "last serials\t%d of the table, %d of upgrades\n", s.LastTableSerial, s.LastUpgradeSerial)
 	switch change := s.Change; {
 	case change == nil:

@@ -60,7 +60,7 @@ After every start it catches up before it answers, and a validator sits out a fe
 }
 
 func nodeOptions(command *cobra.Command, home config.Home) node.Options {
-	return node.Options{Home: home, FS: disk.OS{}, Now: time.Now, Log: command.ErrOrStderr(), OwnsProcess: true}
+	return node.Options{Home: home, FS: disk.OS{}, Now: time.Now, Log: command.ErrOrStderr(), OwnsProcess: true, Mistakes: mistakes}
 }
 
 func newLedgerNodeCommand() *cobra.Command {

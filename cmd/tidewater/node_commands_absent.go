@@ -12,3 +12,5 @@ func addNodeCommands(root *cobra.Command) {
 func (*keyMaking) nodeCommands() []*cobra.Command { return nil }
 
 func restartNodeCommands() (before, after []*cobra.Command) { return nil, nil }
+
+func buildNodeCommands() []*cobra.Command { return nil }

@@ -25,8 +25,8 @@ func newStatusCommand() *cobra.Command {
 		Use:   "status [REF --key FILE]",
 		Short: "Show how the network is doing, or how far an instruction has come",
 		Long: `Without a ref, show a node's view of the network: healthy, emergency, stalled, catching up,
-repairing or wrong clock, and why. With one --node, that very node answers.
-Only a relay knows how much stake is present.
+repairing, wrong clock or unapproved build, and why. With one --node, that very node answers.
+Only a relay knows how much stake is present, and which build each relay runs.
 
 With a ref, show the status of your instruction:
   unknown   no instruction has used the ref, and no node that was asked holds one
@@ -160,6 +160,7 @@ func describeNetwork(network *v1.GetNetworkResponse) (fields []receipt.Field) {
 		share := func(amount uint64) float64 { return 100 * float64(amount) / float64(change.StakeTotal) }
 		add("proposed", "epoch %d, version %d: %.1f%% of its stake is ready, and it needs %.1f%%", change.Epoch, change.Version, share(change.StakeReady), share(change.StakeNeeded))
 	}
+	describeBuilds(network, add)
 	if network.ObserverOf != nil {
 		add("observer of", "member %d", *network.ObserverOf)
 	} else {

@@ -14,11 +14,15 @@ import (
 func newVersionCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "version",
-		Short: "Show this build's version, and the versions of the protocol that it supports",
+		Short: "Show this build's name, and the versions of the protocol that it supports",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			_, err := fmt.Fprintf(command.OutOrStdout(), "tidewater %s\nprotocol version %d\n%s %s/%s\n",
-				release.Version(), slices.Max(versions.Released().List()), runtime.Version(), runtime.GOOS, runtime.GOARCH)
+			build, err := release.Build()
+			if err != nil {
+				return err
+			}
+			_, err = fmt.Fprintf(command.OutOrStdout(), "tidewater %s\nprotocol version %d\n%s %s/%s\n",
+				build, slices.Max(versions.Released().List()), runtime.Version(), runtime.GOOS, runtime.GOARCH)
 			return err
 		},
 	}

@@ -21,6 +21,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/devnet/workload"
+	"github.com/tidewater-clearing/tidewater/internal/node/builds"
 	"github.com/tidewater-clearing/tidewater/internal/node/config"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
@@ -182,6 +183,10 @@ func (c *Cluster) Start() error {
 	}
 	return c.Each(func(v *Validator) error {
 		v.threads = threadsFor(isRelay(v), len(c.Validators), relays)
+		// All run this program, even if another ran the devnet before, so there is no second opinion to keep.
+		if err := os.RemoveAll(filepath.Join(v.home, config.Default().Paths.Data, builds.FirstFile)); err != nil {
+			return err
+		}
 		return v.start()
 	})
 }

@@ -46,6 +46,7 @@ const (
 	listeningKind
 	recalledKind
 	reachKind
+	buildKind
 )
 
 // These are far more than any reason or address takes.
@@ -144,6 +145,8 @@ func AppendReport(out []byte, report Report) []byte {
 		return binary.AppendUvarint(append(append(out, wantKind), r.Block[:]...), r.Ancestors)
 	case Reach:
 		return r.Relays.Append(append(out, reachKind))
+	case Build:
+		return binary.AppendUvarint(wire.AppendBool(wire.AppendBytes(append(out, buildKind), r.Name), r.IsFirst), r.Approval)
 	case Recalled:
 		return r.Block.Append(append(out, recalledKind))
 	case Pong:
@@ -174,6 +177,8 @@ func ReadReport(r *wire.Reader) Report {
 		return Want{Block: chain.ReadHash(r), Ancestors: r.Uvarint()}
 	case reachKind:
 		return Reach{Relays: stake.ReadSet(r)}
+	case buildKind:
+		return Build{epoch.Build{Name: string(r.Bytes(epoch.MaxBuildName)), IsFirst: r.Bool(), Approval: r.Uvarint()}}
 	case recalledKind:
 		return Recalled{Block: chain.ReadBlock(r)}
 	case pongKind:

@@ -87,6 +87,9 @@ type Progress struct {
 // Reach names the relays whose ledger nodes this one has links to, itself included. It is sent while a change is proposed.
 type Reach struct{ Relays stake.Set }
 
+// Build says what the ledger node runs. It follows a Progress that is Fresh, and so comes before any results.
+type Build struct{ epoch.Build }
+
 // Executed gives what executing a block did.
 type Executed struct {
 	Block   chain.Hash
@@ -166,6 +169,7 @@ func (Selection) report()     {}
 func (Want) report()          {}
 func (Recalled) report()      {}
 func (Reach) report()         {}
+func (Build) report()         {}
 func (Pong) report()          {}
 func (Forked) report()        {}
 func (ObserverNonce) report() {}
@@ -175,7 +179,7 @@ func (Listening) report()     {}
 // would end the link at one that it doesn't know.
 func IsKnownIn(version uint32, report Report) bool {
 	switch report.(type) {
-	case Reach, Recalled:
+	case Reach, Recalled, Build:
 		return version >= genesis.Version4
 	}
 	return true

@@ -26,6 +26,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/storage/datadir"
 )
 
@@ -51,6 +52,11 @@ type front struct {
 	// standsBy is nil in a validator.
 	standsBy func() bool
 
+	// index gives the validator's index, and is nil in an observer.
+	index      func() stake.Index
+	firstBuild *firstBuild
+	clearances *clearances
+
 	status  func() api.Status
 	api     *api.Server
 	console *console.Console
@@ -63,7 +69,7 @@ func newFront(options Options, data, adminField, admin string) front {
 	options.Versions = options.supported()
 	return front{
 		Options: options, data: data, admin: admin, adminField: adminField, slack: slackWithLedger, lulls: newLulls(), clock: clocks.NewSteady(options.Now, kernel.Suspended),
-		log: newLogger(options.Home.Log, options.Log), versions: options.Versions.List(),
+		log: newLogger(options.Home.Log, options.Log), versions: options.Versions.List(), firstBuild: new(firstBuild), clearances: new(clearances),
 	}
 }
 
@@ -131,6 +137,7 @@ func listenOn(field, address string) (net.Listener, error) {
 }
 
 func (f *front) closeListeners(others ...net.Listener) {
+	defer f.firstBuild.Wait()
 	for _, listener := range append(others, f.apiListener, f.adminListener) {
 		if listener != nil {
 			_ = listener.Close()
@@ -218,7 +225,7 @@ func (f *front) serveHealth(response http.ResponseWriter, _ *http.Request) {
 
 var conditions = map[api.Condition]string{
 	api.Healthy: "healthy", api.Emergency: "emergency", api.Stalled: "stalled", api.CatchingUp: "catching_up", api.Repairing: "repairing",
-	api.Retired: "retired", api.WrongClock: "wrong_clock",
+	api.Retired: "retired", api.WrongClock: "wrong_clock", api.UnapprovedBuild: "unapproved_build",
 }
 
 func (f *front) serveAPI(ctx context.Context) (err error) {
@@ -238,6 +245,9 @@ func (f *front) serveAdmin(ctx context.Context) error {
 		return nil
 	}
 	routes := f.monitoring()
+	if f.index != nil {
+		routes.HandleFunc("GET /build", func(response http.ResponseWriter, request *http.Request) { f.judgeBuild(f.index(), response, request) })
+	}
 	routes.HandleFunc("/debug/pprof/", pprof.Index)
 	routes.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	routes.HandleFunc("/debug/pprof/trace", pprof.Trace)

@@ -14,11 +14,12 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/hugepages"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
 	"github.com/tidewater-clearing/tidewater/internal/link"
 	"github.com/tidewater-clearing/tidewater/internal/link/socket"
 	"github.com/tidewater-clearing/tidewater/internal/node/config"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
-	"github.com/tidewater-clearing/tidewater/internal/release"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
 var errStopped = errors.New("the node has stopped")
@@ -105,6 +106,9 @@ func runLedgerNode(ctx context.Context, options Options, wiring *Wiring, stream 
 	l.log = l.log.With("process", "ledger")
 	defer l.close()
 	err := l.run(ctx, stream)
+	if errors.Is(err, replica.ErrDiverged) {
+		l.failTrial()
+	}
 	if errors.Is(err, socket.ErrClosed) {
 		l.log.Info("the link to the validator has ended", "reason", err)
 	}
@@ -119,7 +123,7 @@ func (l *ledgerNode) run(ctx context.Context, stream net.Conn) error {
 		l.loop.lanes.background = favourBlocksInFlight()
 	}
 	awaitTable := func() error { return l.awaitTable(ctx, stream) }
-	if err := startUp(l.prepare, awaitTable, l.listenForAdmin, l.prepareBucket, l.open, l.listenForPeers); err != nil {
+	if err := startUp(l.prepare, l.identifyBuild, awaitTable, l.listenForAdmin, l.prepareBucket, l.open, l.listenForPeers); err != nil {
 		return err
 	}
 	l.assemble(l.backend(), l.transport.Version)
@@ -129,9 +133,9 @@ func (l *ledgerNode) run(ctx context.Context, stream net.Conn) error {
 		if err := l.listenForDesks(); err != nil {
 			return err
 		}
-		parts = append(parts, l.serveAPI)
+		parts = append(parts, l.serveAPI, l.keepTrial)
 	}
-	l.log.Info("started", "version", release.Version(), "validator", l.table.Self, "relay", status.Relay, "final", status.Final.Height)
+	l.log.Info("started", "version", l.build.name, "validator", l.table.Self, "relay", status.Relay, "final", status.Final.Height)
 	return l.follow(ctx, l.followValidator, parts...)
 }
 
@@ -145,7 +149,7 @@ func (l *ledgerNode) awaitTable(ctx context.Context, stream net.Conn) error {
 	if !isTable {
 		return errors.New("the validator has not said who it is")
 	}
-	l.table, l.early = table, notices[1:]
+	l.table, l.early, l.index = table, notices[1:], func() stake.Index { return table.Self }
 	return nil
 }
 
@@ -170,19 +174,20 @@ func (l *ledgerNode) open() (err error) {
 	l.makeTransport(LedgerNetwork(l.network.ID), l.table.Key)
 	l.wiring.attach(l.transport)
 	settings := l.settings(l)
-	settings.Table, settings.Report, settings.Transport = l.table, l.link.Send, &l.loop.outgoing
+	settings.Table, settings.Report, settings.Transport = l.table, l.report, &l.loop.outgoing
 	settings.WrapHost, settings.NewVerifier = l.wiring.WrapHost, l.wiring.NewVerifier
 	settings.Remote, settings.Congested = l.Home.Ledger.IsRemote(), l.transport.Congested
 	if l.node, err = ledgernode.Open(settings, l.clock.Now); err != nil {
 		return err
 	}
+	l.transport.ShowBuild(l.build.whole().String())
 	return l.openBucket()
 }
 
 func (l *ledgerNode) backend() api.Backend {
 	backend := api.Backend{Self: l.table.Self, ServesObservers: l.Home.Observers.Serve, OfferNonce: l.offerNonce, FoundFork: l.foundFork, Interceptors: l.wiring.Interceptors}
 	if l.node.Status().Relay {
-		backend.Ledger, backend.Pool = l.node.Replica(), l
+		backend.Ledger, backend.Pool, backend.Builds = l.node.Replica(), l, l.describeBuilds
 	}
 	if l.wiring.WrapPool != nil {
 		backend.Pool = l.wiring.WrapPool(backend.Pool)

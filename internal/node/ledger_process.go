@@ -29,6 +29,8 @@ type ledgerProcess struct {
 	node      *ledgernode.Node
 	older     bucketLink
 	executing prometheus.Histogram
+	// build is zero in an observer, which vouches for nothing.
+	build ownBuild
 }
 
 // settings returns the part of a ledger node's configuration that doesn't depend on where its blocks come from.
@@ -57,7 +59,7 @@ func (l *ledgerProcess) assemble(backend api.Backend, versionOf func(stake.Index
 	l.status = l.qualified(l.describe)
 	l.console = console.New(console.Node{
 		Network: l.network, Self: backend.Self, ObserverOf: backend.ObserverOf, Status: l.consoleStatus,
-		KeepsLedger: backend.Ledger != nil, Block: l.api.StoredBlock, VersionOf: versionOf,
+		KeepsLedger: backend.Ledger != nil, Block: l.api.StoredBlock, VersionOf: versionOf, Builds: backend.Builds,
 	})
 	l.standsBy = func() bool { return l.node.Status().StandsBy() }
 	l.metrics = newMetrics(&l.front)
@@ -81,7 +83,7 @@ func (l *ledgerProcess) follow(ctx context.Context, source func(context.Context)
 		}()
 		return source(sound)
 	}
-	return l.serve(ctx, append(parts, untilAlarm, l.watch, l.serveAdmin, l.keepBucket)...)
+	return l.serve(ctx, append(parts, untilAlarm, l.watch, l.serveAdmin, l.keepBucket, l.keepReplayStarts)...)
 }
 
 func (l *ledgerProcess) watch(ctx context.Context) error {

@@ -41,6 +41,8 @@ type Options struct {
 	Versions versions.Set
 	// Mistakes, if not nil, make the node's ledger node compute wrong results, to rehearse a bad upgrade.
 	Mistakes replica.Mistakes
+	// Build, unless it is empty, takes the place of release.Build.
+	Build string
 	// OwnsProcess says that the node has its process to itself, and so may tune the Go runtime and the process's
 	// priority.
 	OwnsProcess bool

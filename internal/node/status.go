@@ -26,12 +26,13 @@ func (v *validator) describe() api.Status {
 	status := v.engine.Status()
 	archive := engine.Archive{Kept: v.duty.Kept(), Due: v.duty.IsDue(status.Roster.Latest), Remote: v.duty.Remote}
 	shown, reason := v.engine.Health(status, archive, v.clock.Now())
-	return v.withClock(api.Status{
+	described := v.withClock(api.Status{
 		Condition: apiConditions[shown], Reason: v.withShortage(reason), Voting: status.Voting, StakePresent: status.Present,
 		CatchUp: api.Progress{Height: status.Final, Target: status.Target},
 		Unsure:  status.Unsure, Halted: status.Stopped != nil, Stopped: status.Stopped != nil && !errors.Is(status.Stopped, engine.ErrAlarm), Final: status.Newest, Fork: status.Fork,
 		Electorate: status.Electorate, Proposal: v.describeProposal(status.Roster.Proposed, status.Final, status.ReadyStake), Versions: v.versions,
 	})
+	return v.clearances.qualify(described, status.Build, status.Self, status.Roster.Epochs)
 }
 
 // describe is the ledger node's status in the API's terms. What it says of voting is its validator's word.
@@ -40,12 +41,16 @@ func (l *ledgerProcess) describe() api.Status {
 	status := l.node.StatusAt(now)
 	shown, reason := status.Health(now)
 	final, validator, halted := status.Final.Height, status.Validator, status.Condition == condition.Halted
-	return l.withClock(api.Status{
+	described := l.withClock(api.Status{
 		Condition: apiConditions[shown], Reason: l.withShortage(l.older.qualify(reason)), Voting: validator.Voting && !halted, StakePresent: validator.Present,
 		CatchUp: api.Progress{Height: final, Target: max(final, validator.Final)},
 		Unsure:  status.Unsure, Fetched: status.Fetched, MayBeRestored: status.MayBeRestored, KnownFinal: validator.Final, Halted: halted, Stopped: halted && status.Alarm == "", Final: status.Final, Fork: status.Fork,
 		Electorate: status.Electorate, Proposal: l.describeProposal(status.Roster.Proposed, final, validator.Ready), Versions: l.versions,
 	})
+	if !status.Relay {
+		return described
+	}
+	return l.clearances.qualify(described, l.build.whole(), l.index(), status.Roster.Epochs)
 }
 
 func (f *front) describeProposal(proposed *epoch.Epoch, final, ready uint64) *v1.Proposal {

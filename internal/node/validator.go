@@ -153,7 +153,7 @@ func (v *validator) assemble() {
 	v.duty.Review(v.engine.Status().Roster.Latest)
 	v.supervisor = supervisor{validator: v, changed: make(chan struct{}, 1)}
 	v.api = api.New(api.Backend{Network: v.network, Self: v.self, Status: v.describe, Evidence: v.engine.Evidence})
-	v.status = v.qualified(v.describe)
+	v.status, v.index = v.qualified(v.describe), func() stake.Index { return v.self }
 	v.console = console.New(console.Node{
 		Network: v.network, Self: v.self, Status: v.consoleStatus, Block: v.api.StoredBlock, VersionOf: v.transport.Version,
 	})
@@ -171,6 +171,9 @@ func (v *validator) assemble() {
 func (v *validator) review() (halted bool, err error) {
 	status := v.engine.Status()
 	v.supervisor.note(status.Relay)
+	if !v.Home.Ledger.IsRemote() {
+		v.noteFirstBuild(status.Roster.Latest)
+	}
 	if status.Twins.Passage != v.passage {
 		v.passage = status.Twins.Passage
 		v.transport.PassOn(LedgerNetwork(v.network.ID), v.passage)

@@ -24,6 +24,10 @@ type Summary struct {
 	Change     *Progress          `json:"change"`
 	Amendments []Pending          `json:"amendments"`
 	Notices    []Notice           `json:"notices"`
+	// Builds are the approved ones, and are empty until the operators have listed some.
+	Builds       []string      `json:"approved_builds"`
+	Canaries     []stake.Index `json:"canaries"`
+	TrialSeconds int64         `json:"trial_seconds"`
 	// The operators' next amendments must name these as the ones before them.
 	LastTableSerial   uint64 `json:"last_table_serial"`
 	LastUpgradeSerial uint64 `json:"last_upgrade_serial"`
@@ -73,6 +77,7 @@ func Summarize(ctx context.Context, c *client.Client, s *State) Summary {
 		Height: s.Height, Epoch: s.Epoch.Number, Version: s.Epoch.Version, Parameters: s.Epoch.Parameters, Threshold: s.Epoch.Threshold,
 		Issuers: inWords(s.Issuers), CashAgents: inWords(s.CashAgents), Change: s.progress(ctx, c), Amendments: s.pending(), Notices: []Notice{},
 		LastTableSerial: s.Last.Table, LastUpgradeSerial: s.Last.Upgrade,
+		Builds: append([]string{}, s.Epoch.Builds.Approved...), Canaries: append([]stake.Index{}, s.Epoch.Canaries()...), TrialSeconds: int64(s.Epoch.Builds.Trial().Seconds()),
 	}
 	network, _ := c.Verifier().History().Network(chain.Alone(s.Epoch.Number)) // Can't fail: Read has found the epoch.
 	for index, v := range s.Epoch.Validators {

@@ -230,6 +230,9 @@ func (s *Server) GetNetwork(context.Context, *v1.GetNetworkRequest) (*v1.GetNetw
 		Epoch: network.Electorate.Epoch(), Joint: network.Electorate.IsJoint(), Version: network.Version, SupportedVersions: status.Versions,
 		Relay: s.backend.Ledger != nil && s.backend.ObserverOf == nil, Proposal: status.Proposal,
 	}
+	if s.backend.Builds != nil {
+		response.Builds = s.backend.Builds()
+	}
 	if status.Condition == CatchingUp {
 		response.CatchUp = &v1.CatchUp{FetchedHeight: status.CatchUp.Height, TargetHeight: status.CatchUp.Target}
 	}

@@ -35,13 +35,14 @@ type Condition = v1.Condition
 
 // The conditions; the schema says what each means.
 const (
-	Healthy    = v1.Condition_CONDITION_HEALTHY
-	WrongClock = v1.Condition_CONDITION_WRONG_CLOCK
-	Repairing  = v1.Condition_CONDITION_REPAIRING
-	Emergency  = v1.Condition_CONDITION_EMERGENCY
-	Stalled    = v1.Condition_CONDITION_STALLED
-	Retired    = v1.Condition_CONDITION_RETIRED
-	CatchingUp = v1.Condition_CONDITION_CATCHING_UP
+	Healthy         = v1.Condition_CONDITION_HEALTHY
+	WrongClock      = v1.Condition_CONDITION_WRONG_CLOCK
+	UnapprovedBuild = v1.Condition_CONDITION_UNAPPROVED_BUILD
+	Repairing       = v1.Condition_CONDITION_REPAIRING
+	Emergency       = v1.Condition_CONDITION_EMERGENCY
+	Stalled         = v1.Condition_CONDITION_STALLED
+	Retired         = v1.Condition_CONDITION_RETIRED
+	CatchingUp      = v1.Condition_CONDITION_CATCHING_UP
 )
 
 // Status is what only the node knows about itself.
@@ -108,6 +109,8 @@ type Backend struct {
 	// Status is called for every request, so it must be cheap.
 	Status   func() Status
 	Evidence func() []chain.Evidence
+	// Builds is nil unless the node is a relay's ledger node.
+	Builds func() *v1.Builds
 	// Interceptors, if any, wrap every call.
 	Interceptors []connect.Interceptor
 	// Now, if not nil, replaces the wall clock in the checks of signing times, tokens, permits and freshness.

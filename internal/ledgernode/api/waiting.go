@@ -234,7 +234,7 @@ func (s *Server) follow(ctx context.Context, next uint64) {
 // The engine knows only that the chain moves, which is of no use to a desk that gets no receipts. Qualify takes no
 // lock, since a lock may be what the server is stuck on.
 func (s *Server) Qualify(status Status) Status {
-	confirming := status.Condition == Healthy || status.Condition == Emergency || status.Condition == Repairing || status.Condition == WrongClock
+	confirming := status.Condition == Healthy || status.Condition == Emergency || status.Condition == Repairing || status.Condition == WrongClock || status.Condition == UnapprovedBuild
 	if since := s.deliveringSince.Load(); confirming && since != nil && time.Since(*since) > stuckTime {
 		status.Condition, status.Reason = Stalled, "the chain moves, but this node's API is stuck and gives out no receipts; use another node"
 	}

@@ -34,7 +34,7 @@ var embedded embed.FS
 
 // Status is how the node is doing at one moment.
 type Status struct {
-	// Condition is healthy, emergency, stalled, catching_up, repairing, retired or wrong_clock.
+	// Condition is healthy, emergency, stalled, catching_up, repairing, retired, wrong_clock or unapproved_build.
 	Condition string `json:"condition"`
 	Reason    string `json:"reason"`
 	Voting    bool   `json:"voting"`
@@ -74,6 +74,8 @@ type Node struct {
 	Block       func(height uint64) (chain.FinalBlock, bool)
 	// VersionOf returns the newest protocol version that a validator says it supports, or 0.
 	VersionOf func(stake.Index) uint32
+	// Builds is nil unless the node is a relay's ledger node.
+	Builds func() *v1.Builds
 }
 
 // A Console shows one node. The node tells it of blocks through Attested and Finalized.
@@ -111,6 +113,7 @@ func (c *Console) Handler() http.Handler {
 	routes.HandleFunc("GET /table.json", c.serveTable)
 	routes.HandleFunc("GET /block.json", c.serveBlock)
 	routes.HandleFunc("GET /validator.json", c.serveValidator)
+	routes.HandleFunc("GET /builds.json", c.serveBuilds)
 	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		// Names and refs on the page were written by others, so the browser is told to run no script from elsewhere.
 		response.Header().Set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'")

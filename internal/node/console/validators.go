@@ -5,11 +5,14 @@ import (
 	"net/http"
 	"strconv"
 
+	"google.golang.org/protobuf/encoding/protojson"
+
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 )
 
 // table is the stake table and parameters of the epoch in force. The page asks for it again when the overview names
@@ -68,6 +71,16 @@ func (c *Console) serveTable(response http.ResponseWriter, _ *http.Request) {
 	if err == nil {
 		c.table.Store(&encodedTable{latest, encoded})
 	}
+	answer(response, encoded, err)
+}
+
+// serveBuilds says who runs what, or nothing if this node doesn't know.
+func (c *Console) serveBuilds(response http.ResponseWriter, _ *http.Request) {
+	builds := new(v1.Builds)
+	if c.node.Builds != nil {
+		builds = c.node.Builds()
+	}
+	encoded, err := protojson.MarshalOptions{EmitDefaultValues: true, UseProtoNames: true}.Marshal(builds)
 	answer(response, encoded, err)
 }
 

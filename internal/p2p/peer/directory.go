@@ -62,11 +62,14 @@ func (c *Config) newDirectory(given Directory) *directory {
 }
 
 // certify wraps a key in a self-signed certificate, which TLS requires. The handshake proves possession of the key, so
-// no issuer, name or date matters. We use four fields for other things. The serial number is the newest protocol version
-// that the validator supports, the name is the port at which it listens, the unit is nodsMark, and the subject's own serial
+// no issuer, name or date matters. We use five fields for other things. The serial number is the newest protocol version
+// that the validator supports, the name is the port at which it listens, the unit is nodsMark, the organisation is its build, and the subject's own serial
 // number is ForksResolvedTo.
 func (c *Config) certify(key ed25519.PrivateKey, port string) tls.Certificate {
 	subject := pkix.Name{CommonName: port, OrganizationalUnit: []string{nodsMark}, SerialNumber: strconv.FormatUint(c.ForksResolvedTo, 10)}
+	if c.build != "" {
+		subject.Organization = []string{c.build}
+	}
 	template := &x509.Certificate{SerialNumber: big.NewInt(int64(max(c.Version, 1))), Subject: subject}
 	certificate, _ := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key) // Can't fail for Ed25519.
 	return tls.Certificate{Certificate: [][]byte{certificate}, PrivateKey: key}
@@ -132,4 +135,23 @@ func (l *link) reviewLocked() {
 			l.retireLocked(c)
 		}
 	}
+}
+
+// ShowBuild gives peers a text to show their operators. It must come before Run.
+func (t *Transport) ShowBuild(build string) {
+	t.config.build = build
+	t.Update(t.directory.Load().Directory)
+}
+
+// Build returns the text that a validator showed when it last connected, or "".
+func (t *Transport) Build(validator stake.Index) string {
+	if validator == t.directory.Load().Self {
+		return t.config.build
+	}
+	t.linking.RLock()
+	defer t.linking.RUnlock()
+	if l := t.links[validator]; l != nil && l.build.Load() != nil {
+		return *l.build.Load()
+	}
+	return ""
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -45,6 +46,7 @@ type link struct {
 	peer      stake.Index
 	relay     atomic.Bool
 	version   atomic.Uint32
+	build     atomic.Pointer[string]
 	inbound   *rate.Limiter
 	// calls limits the connections that are accepted from the peer, since each makes work for the watchers.
 	calls *rate.Limiter
@@ -267,6 +269,7 @@ func (l *link) backOff(began time.Time, least, most time.Duration) {
 func (l *link) attach(s *stream, from origin, silent *connection) {
 	c := newConnection(l, s, from)
 	l.version.Store(uint32(s.tls.State().PeerCertificates[0].SerialNumber.Uint64()))
+	l.build.Store(new(strings.Join(s.tls.State().PeerCertificates[0].Subject.Organization, "")))
 	admitted := false
 	l.change(func() bool {
 		admitted = !time.Now().Before(l.bannedUntil)

@@ -50,6 +50,8 @@ type Config struct {
 	// Version is the newest protocol version that this validator supports. Peers do nothing with it but show it to
 	// their operators.
 	Version uint32
+	// build is like Version: see ShowBuild.
+	build string
 	// ForksResolvedTo is as in forks_version3.go. Unless that is 0, Final must return the node's final height.
 	ForksResolvedTo uint64
 	Final           func() uint64

@@ -72,7 +72,19 @@ type Build struct {
 	Approval uint64
 }
 
-// A Clearance is why a build may vouch for results, or that it may not.
+const buildFormat = "%s %t %d"
+
+func (b Build) String() string { return fmt.Sprintf(buildFormat, b.Name, b.IsFirst, b.Approval) }
+
+// ParseBuild reads what Build.String wrote. Any other text gives the zero Build.
+func ParseBuild(text string) (b Build, isValid bool) {
+	if _, err := fmt.Sscanf(text, buildFormat, &b.Name, &b.IsFirst, &b.Approval); err != nil || CheckBuildName(b.Name) != nil {
+		return Build{}, false
+	}
+	return b, true
+}
+
+// A Clearance is why a build may vouch for results, or that it may not. The API's are one higher.
 type Clearance uint8
 
 const (

@@ -26,6 +26,8 @@ type ledgerNode struct {
 	// executions are the ledger node's results for the blocks of the last few heights.
 	executions map[chain.Hash]execution
 	want       link.Want
+	// build has no name unless the ledger node has said what it runs. Only one that can't follow protocol version 4 doesn't.
+	build epoch.Build
 }
 
 type execution struct {
@@ -49,6 +51,8 @@ func (c *Core) Hear(report link.Report) {
 		}
 	case link.Executed:
 		l.noteExecuted(report)
+	case link.Build:
+		l.build = report.Build
 	case link.Reach:
 		c.changes.proposal.reached = report.Relays
 	case link.Verdict:
@@ -128,6 +132,16 @@ func (l *ledgerNode) change(hash chain.Hash) *epoch.Change {
 		}
 	}
 	return nil
+}
+
+// isBarredIn reports whether an electorate may not have this ledger node's word. While two tables vote, the new one decides. Its
+// column can't be filled by its canaries, and enough of both tables have said by Ready that it clears them.
+func (l *ledgerNode) isBarredIn(electorate chain.Electorate) bool {
+	if l.build.Name == "" {
+		return false
+	}
+	deciding, known := l.history.Epoch(electorate.Epoch())
+	return !known || deciding.Clears(l.self, l.build) == epoch.Barred
 }
 
 // Executed returns the highest height that the ledger node has executed.

@@ -8,6 +8,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/link"
 	"github.com/tidewater-clearing/tidewater/internal/link/condition"
 	"github.com/tidewater-clearing/tidewater/internal/link/timeline"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
@@ -32,6 +33,7 @@ type ledgerNode struct {
 	// headway counts its reports of Progress, and isolated and repairing are what the last one said.
 	headway             uint64
 	isolated, repairing bool
+	build               epoch.Build
 
 	// follows is as in link.Table.
 	follows     string
@@ -105,6 +107,8 @@ func (e *Engine) hear(now time.Time, reports ...link.Report) {
 		switch report := report.(type) {
 		case link.Progress:
 			e.ledger.headway, e.ledger.isolated, e.ledger.repairing = e.ledger.headway+1, report.Isolated, report.Repairing
+		case link.Build:
+			e.ledger.build = report.Build
 		case link.Verdict:
 			e.steps.Note(e.core.Ratified+1, timeline.Checked, now)
 		case link.Forked:

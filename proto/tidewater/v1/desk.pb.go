@@ -264,6 +264,9 @@ const (
 	// The chain's time is far from this node's clock. Blocks become final, but if it is the
 	// chain that is wrong, instructions expire and fall due at the wrong time.
 	Condition_CONDITION_WRONG_CLOCK Condition = 7
+	// This relay runs a build that the operators have not approved, and is no canary. It vouches for no block, and does
+	// everything else as usual.
+	Condition_CONDITION_UNAPPROVED_BUILD Condition = 8
 )
 
 // Enum value maps for Condition.
@@ -277,16 +280,18 @@ var (
 		5: "CONDITION_REPAIRING",
 		6: "CONDITION_RETIRED",
 		7: "CONDITION_WRONG_CLOCK",
+		8: "CONDITION_UNAPPROVED_BUILD",
 	}
 	Condition_value = map[string]int32{
-		"CONDITION_UNSPECIFIED": 0,
-		"CONDITION_HEALTHY":     1,
-		"CONDITION_EMERGENCY":   2,
-		"CONDITION_STALLED":     3,
-		"CONDITION_CATCHING_UP": 4,
-		"CONDITION_REPAIRING":   5,
-		"CONDITION_RETIRED":     6,
-		"CONDITION_WRONG_CLOCK": 7,
+		"CONDITION_UNSPECIFIED":      0,
+		"CONDITION_HEALTHY":          1,
+		"CONDITION_EMERGENCY":        2,
+		"CONDITION_STALLED":          3,
+		"CONDITION_CATCHING_UP":      4,
+		"CONDITION_REPAIRING":        5,
+		"CONDITION_RETIRED":          6,
+		"CONDITION_WRONG_CLOCK":      7,
+		"CONDITION_UNAPPROVED_BUILD": 8,
 	}
 )
 
@@ -315,6 +320,64 @@ func (x Condition) Number() protoreflect.EnumNumber {
 // Deprecated: Use Condition.Descriptor instead.
 func (Condition) EnumDescriptor() ([]byte, []int) {
 	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{3}
+}
+
+type Clearance int32
+
+const (
+	Clearance_CLEARANCE_UNSPECIFIED Clearance = 0
+	// The build is not approved, and the relay is no canary, so it vouches for no block.
+	Clearance_CLEARANCE_BARRED Clearance = 1
+	// The build is not approved, and the relay is a canary.
+	Clearance_CLEARANCE_ON_TRIAL Clearance = 2
+	Clearance_CLEARANCE_APPROVED Clearance = 3
+	// It counts as approved, since the operators have listed no builds yet.
+	Clearance_CLEARANCE_UNLISTED Clearance = 4
+)
+
+// Enum value maps for Clearance.
+var (
+	Clearance_name = map[int32]string{
+		0: "CLEARANCE_UNSPECIFIED",
+		1: "CLEARANCE_BARRED",
+		2: "CLEARANCE_ON_TRIAL",
+		3: "CLEARANCE_APPROVED",
+		4: "CLEARANCE_UNLISTED",
+	}
+	Clearance_value = map[string]int32{
+		"CLEARANCE_UNSPECIFIED": 0,
+		"CLEARANCE_BARRED":      1,
+		"CLEARANCE_ON_TRIAL":    2,
+		"CLEARANCE_APPROVED":    3,
+		"CLEARANCE_UNLISTED":    4,
+	}
+)
+
+func (x Clearance) Enum() *Clearance {
+	p := new(Clearance)
+	*p = x
+	return p
+}
+
+func (x Clearance) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Clearance) Descriptor() protoreflect.EnumDescriptor {
+	return file_tidewater_v1_desk_proto_enumTypes[4].Descriptor()
+}
+
+func (Clearance) Type() protoreflect.EnumType {
+	return &file_tidewater_v1_desk_proto_enumTypes[4]
+}
+
+func (x Clearance) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Clearance.Descriptor instead.
+func (Clearance) EnumDescriptor() ([]byte, []int) {
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{4}
 }
 
 // Block names a block and says whether it is attested or final.
@@ -3746,8 +3809,10 @@ type GetNetworkResponse struct {
 	Proposal *Proposal `protobuf:"bytes,25,opt,name=proposal,proto3" json:"proposal,omitempty"`
 	// Only from a node that keeps a ledger, and only with final.
 	SettlementClock *SettlementClock `protobuf:"bytes,30,opt,name=settlement_clock,json=settlementClock,proto3" json:"settlement_clock,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Only from a relay's ledger node.
+	Builds        *Builds `protobuf:"bytes,35,opt,name=builds,proto3" json:"builds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetNetworkResponse) Reset() {
@@ -3920,6 +3985,165 @@ func (x *GetNetworkResponse) GetSettlementClock() *SettlementClock {
 	return nil
 }
 
+func (x *GetNetworkResponse) GetBuilds() *Builds {
+	if x != nil {
+		return x.Builds
+	}
+	return nil
+}
+
+// Builds says which programs the relays' ledger nodes run.
+type Builds struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// This node's build, and whether that may vouch for blocks here.
+	Own       string    `protobuf:"bytes,1,opt,name=own,proto3" json:"own,omitempty"`
+	Clearance Clearance `protobuf:"varint,2,opt,name=clearance,proto3,enum=tidewater.v1.Clearance" json:"clearance,omitempty"`
+	// For how long it has computed the final results, while it was on trial here.
+	AgreedMs uint64 `protobuf:"varint,3,opt,name=agreed_ms,json=agreedMs,proto3" json:"agreed_ms,omitempty"`
+	// The validators that may run a build which is not approved.
+	Canaries []uint32 `protobuf:"varint,4,rep,packed,name=canaries,proto3" json:"canaries,omitempty"`
+	// What each relay said when it last linked to this one, the most stake first.
+	InUse         []*BuildInUse `protobuf:"bytes,5,rep,name=in_use,json=inUse,proto3" json:"in_use,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Builds) Reset() {
+	*x = Builds{}
+	mi := &file_tidewater_v1_desk_proto_msgTypes[46]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Builds) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Builds) ProtoMessage() {}
+
+func (x *Builds) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_desk_proto_msgTypes[46]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Builds.ProtoReflect.Descriptor instead.
+func (*Builds) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{46}
+}
+
+func (x *Builds) GetOwn() string {
+	if x != nil {
+		return x.Own
+	}
+	return ""
+}
+
+func (x *Builds) GetClearance() Clearance {
+	if x != nil {
+		return x.Clearance
+	}
+	return Clearance_CLEARANCE_UNSPECIFIED
+}
+
+func (x *Builds) GetAgreedMs() uint64 {
+	if x != nil {
+		return x.AgreedMs
+	}
+	return 0
+}
+
+func (x *Builds) GetCanaries() []uint32 {
+	if x != nil {
+		return x.Canaries
+	}
+	return nil
+}
+
+func (x *Builds) GetInUse() []*BuildInUse {
+	if x != nil {
+		return x.InUse
+	}
+	return nil
+}
+
+// BuildInUse is the relays that run one build, with one clearance.
+type BuildInUse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty for those that have not said.
+	Name       string    `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Clearance  Clearance `protobuf:"varint,2,opt,name=clearance,proto3,enum=tidewater.v1.Clearance" json:"clearance,omitempty"`
+	Validators []uint32  `protobuf:"varint,3,rep,packed,name=validators,proto3" json:"validators,omitempty"`
+	// Of GetNetworkResponse.stake_total.
+	Stake         uint64 `protobuf:"varint,4,opt,name=stake,proto3" json:"stake,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BuildInUse) Reset() {
+	*x = BuildInUse{}
+	mi := &file_tidewater_v1_desk_proto_msgTypes[47]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BuildInUse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BuildInUse) ProtoMessage() {}
+
+func (x *BuildInUse) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_desk_proto_msgTypes[47]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BuildInUse.ProtoReflect.Descriptor instead.
+func (*BuildInUse) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{47}
+}
+
+func (x *BuildInUse) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *BuildInUse) GetClearance() Clearance {
+	if x != nil {
+		return x.Clearance
+	}
+	return Clearance_CLEARANCE_UNSPECIFIED
+}
+
+func (x *BuildInUse) GetValidators() []uint32 {
+	if x != nil {
+		return x.Validators
+	}
+	return nil
+}
+
+func (x *BuildInUse) GetStake() uint64 {
+	if x != nil {
+		return x.Stake
+	}
+	return 0
+}
+
 // SettlementClock is how far the ledger has come with open trades and payouts, as of its last final block.
 type SettlementClock struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3937,7 +4161,7 @@ type SettlementClock struct {
 
 func (x *SettlementClock) Reset() {
 	*x = SettlementClock{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[46]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3949,7 +4173,7 @@ func (x *SettlementClock) String() string {
 func (*SettlementClock) ProtoMessage() {}
 
 func (x *SettlementClock) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[46]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3962,7 +4186,7 @@ func (x *SettlementClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettlementClock.ProtoReflect.Descriptor instead.
 func (*SettlementClock) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{46}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *SettlementClock) GetTime() uint64 {
@@ -4011,7 +4235,7 @@ type Proposal struct {
 
 func (x *Proposal) Reset() {
 	*x = Proposal{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[47]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4023,7 +4247,7 @@ func (x *Proposal) String() string {
 func (*Proposal) ProtoMessage() {}
 
 func (x *Proposal) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[47]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4036,7 +4260,7 @@ func (x *Proposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
 func (*Proposal) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{47}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Proposal) GetEpoch() uint32 {
@@ -4093,7 +4317,7 @@ type CatchUp struct {
 
 func (x *CatchUp) Reset() {
 	*x = CatchUp{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[48]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4105,7 +4329,7 @@ func (x *CatchUp) String() string {
 func (*CatchUp) ProtoMessage() {}
 
 func (x *CatchUp) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[48]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4118,7 +4342,7 @@ func (x *CatchUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUp.ProtoReflect.Descriptor instead.
 func (*CatchUp) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{48}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *CatchUp) GetFetchedHeight() uint64 {
@@ -4145,7 +4369,7 @@ type ListEvidenceRequest struct {
 
 func (x *ListEvidenceRequest) Reset() {
 	*x = ListEvidenceRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[49]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4157,7 +4381,7 @@ func (x *ListEvidenceRequest) String() string {
 func (*ListEvidenceRequest) ProtoMessage() {}
 
 func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[49]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4170,7 +4394,7 @@ func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceRequest.ProtoReflect.Descriptor instead.
 func (*ListEvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{49}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ListEvidenceRequest) GetSkip() uint32 {
@@ -4192,7 +4416,7 @@ type ListEvidenceResponse struct {
 
 func (x *ListEvidenceResponse) Reset() {
 	*x = ListEvidenceResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[50]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4204,7 +4428,7 @@ func (x *ListEvidenceResponse) String() string {
 func (*ListEvidenceResponse) ProtoMessage() {}
 
 func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[50]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4217,7 +4441,7 @@ func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceResponse.ProtoReflect.Descriptor instead.
 func (*ListEvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{50}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ListEvidenceResponse) GetEvidence() []*Evidence {
@@ -4249,7 +4473,7 @@ type Evidence struct {
 
 func (x *Evidence) Reset() {
 	*x = Evidence{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[51]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4261,7 +4485,7 @@ func (x *Evidence) String() string {
 func (*Evidence) ProtoMessage() {}
 
 func (x *Evidence) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[51]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4274,7 +4498,7 @@ func (x *Evidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
 func (*Evidence) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{51}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Evidence) GetValidator() uint32 {
@@ -4617,7 +4841,7 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\x12WatchBlocksRequest\"B\n" +
 	"\x13WatchBlocksResponse\x12+\n" +
 	"\x06blocks\x18\x01 \x03(\v2\x13.tidewater.v1.BlockR\x06blocks\"\x13\n" +
-	"\x11GetNetworkRequest\"\x89\x06\n" +
+	"\x11GetNetworkRequest\"\xb7\x06\n" +
 	"\x12GetNetworkResponse\x12\x19\n" +
 	"\bchain_id\x18\x01 \x01(\tR\achainId\x12\x1c\n" +
 	"\tvalidator\x18\x02 \x01(\rR\tvalidator\x125\n" +
@@ -4641,8 +4865,23 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\aversion\x18\x17 \x01(\rR\aversion\x12-\n" +
 	"\x12supported_versions\x18\x18 \x03(\rR\x11supportedVersions\x122\n" +
 	"\bproposal\x18\x19 \x01(\v2\x16.tidewater.v1.ProposalR\bproposal\x12H\n" +
-	"\x10settlement_clock\x18\x1e \x01(\v2\x1d.tidewater.v1.SettlementClockR\x0fsettlementClockB\x0e\n" +
-	"\f_observer_ofJ\x04\b\x0e\x10\x0f\"n\n" +
+	"\x10settlement_clock\x18\x1e \x01(\v2\x1d.tidewater.v1.SettlementClockR\x0fsettlementClock\x12,\n" +
+	"\x06builds\x18# \x01(\v2\x14.tidewater.v1.BuildsR\x06buildsB\x0e\n" +
+	"\f_observer_ofJ\x04\b\x0e\x10\x0f\"\xbb\x01\n" +
+	"\x06Builds\x12\x10\n" +
+	"\x03own\x18\x01 \x01(\tR\x03own\x125\n" +
+	"\tclearance\x18\x02 \x01(\x0e2\x17.tidewater.v1.ClearanceR\tclearance\x12\x1b\n" +
+	"\tagreed_ms\x18\x03 \x01(\x04R\bagreedMs\x12\x1a\n" +
+	"\bcanaries\x18\x04 \x03(\rR\bcanaries\x12/\n" +
+	"\x06in_use\x18\x05 \x03(\v2\x18.tidewater.v1.BuildInUseR\x05inUse\"\x8d\x01\n" +
+	"\n" +
+	"BuildInUse\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x125\n" +
+	"\tclearance\x18\x02 \x01(\x0e2\x17.tidewater.v1.ClearanceR\tclearance\x12\x1e\n" +
+	"\n" +
+	"validators\x18\x03 \x03(\rR\n" +
+	"validators\x12\x14\n" +
+	"\x05stake\x18\x04 \x01(\x04R\x05stake\"n\n" +
 	"\x0fSettlementClock\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x04R\x04time\x12\x15\n" +
 	"\x06lag_ms\x18\x02 \x01(\x04R\x05lagMs\x12\x16\n" +
@@ -4701,7 +4940,7 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"SIDES_FROM\x10\x01\x12\f\n" +
 	"\bSIDES_TO\x10\x02\x12\x0e\n" +
 	"\n" +
-	"SIDES_BOTH\x10\x03*\xd3\x01\n" +
+	"SIDES_BOTH\x10\x03*\xf3\x01\n" +
 	"\tCondition\x12\x19\n" +
 	"\x15CONDITION_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11CONDITION_HEALTHY\x10\x01\x12\x17\n" +
@@ -4710,7 +4949,14 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\x15CONDITION_CATCHING_UP\x10\x04\x12\x17\n" +
 	"\x13CONDITION_REPAIRING\x10\x05\x12\x15\n" +
 	"\x11CONDITION_RETIRED\x10\x06\x12\x19\n" +
-	"\x15CONDITION_WRONG_CLOCK\x10\a2\xe6\r\n" +
+	"\x15CONDITION_WRONG_CLOCK\x10\a\x12\x1e\n" +
+	"\x1aCONDITION_UNAPPROVED_BUILD\x10\b*\x84\x01\n" +
+	"\tClearance\x12\x19\n" +
+	"\x15CLEARANCE_UNSPECIFIED\x10\x00\x12\x14\n" +
+	"\x10CLEARANCE_BARRED\x10\x01\x12\x16\n" +
+	"\x12CLEARANCE_ON_TRIAL\x10\x02\x12\x16\n" +
+	"\x12CLEARANCE_APPROVED\x10\x03\x12\x16\n" +
+	"\x12CLEARANCE_UNLISTED\x10\x042\xe6\r\n" +
 	"\vDeskService\x12C\n" +
 	"\x06Submit\x12\x1b.tidewater.v1.SubmitRequest\x1a\x1c.tidewater.v1.SubmitResponse\x12G\n" +
 	"\x06Settle\x12\x1b.tidewater.v1.SettleRequest\x1a\x1c.tidewater.v1.SettleResponse(\x010\x01\x12L\n" +
@@ -4749,181 +4995,188 @@ func file_tidewater_v1_desk_proto_rawDescGZIP() []byte {
 	return file_tidewater_v1_desk_proto_rawDescData
 }
 
-var file_tidewater_v1_desk_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_tidewater_v1_desk_proto_msgTypes = make([]protoimpl.MessageInfo, 61)
+var file_tidewater_v1_desk_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
+var file_tidewater_v1_desk_proto_msgTypes = make([]protoimpl.MessageInfo, 63)
 var file_tidewater_v1_desk_proto_goTypes = []any{
 	(Stage)(0),                       // 0: tidewater.v1.Stage
 	(Reason)(0),                      // 1: tidewater.v1.Reason
 	(Sides)(0),                       // 2: tidewater.v1.Sides
 	(Condition)(0),                   // 3: tidewater.v1.Condition
-	(*Block)(nil),                    // 4: tidewater.v1.Block
-	(*InstructionStatus)(nil),        // 5: tidewater.v1.InstructionStatus
-	(*FieldError)(nil),               // 6: tidewater.v1.FieldError
-	(*RetryLater)(nil),               // 7: tidewater.v1.RetryLater
-	(*SubmitRequest)(nil),            // 8: tidewater.v1.SubmitRequest
-	(*SubmitResponse)(nil),           // 9: tidewater.v1.SubmitResponse
-	(*SettleRequest)(nil),            // 10: tidewater.v1.SettleRequest
-	(*RoomRequest)(nil),              // 11: tidewater.v1.RoomRequest
-	(*TailRequest)(nil),              // 12: tidewater.v1.TailRequest
-	(*TailPage)(nil),                 // 13: tidewater.v1.TailPage
-	(*SentProof)(nil),                // 14: tidewater.v1.SentProof
-	(*SettleResponse)(nil),           // 15: tidewater.v1.SettleResponse
-	(*Acknowledgement)(nil),          // 16: tidewater.v1.Acknowledgement
-	(*FinalReceipts)(nil),            // 17: tidewater.v1.FinalReceipts
-	(*SharedProof)(nil),              // 18: tidewater.v1.SharedProof
-	(*SubmissionReceipt)(nil),        // 19: tidewater.v1.SubmissionReceipt
-	(*GetStatusRequest)(nil),         // 20: tidewater.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),        // 21: tidewater.v1.GetStatusResponse
-	(*GetAuthorisationRequest)(nil),  // 22: tidewater.v1.GetAuthorisationRequest
-	(*GetAuthorisationResponse)(nil), // 23: tidewater.v1.GetAuthorisationResponse
-	(*GetAdmissionRequest)(nil),      // 24: tidewater.v1.GetAdmissionRequest
-	(*GetAdmissionResponse)(nil),     // 25: tidewater.v1.GetAdmissionResponse
-	(*WatchOutcomesRequest)(nil),     // 26: tidewater.v1.WatchOutcomesRequest
-	(*WatchOutcomesResponse)(nil),    // 27: tidewater.v1.WatchOutcomesResponse
-	(*Outcome)(nil),                  // 28: tidewater.v1.Outcome
-	(*ListPositionsRequest)(nil),     // 29: tidewater.v1.ListPositionsRequest
-	(*ListPositionsResponse)(nil),    // 30: tidewater.v1.ListPositionsResponse
-	(*GetStatementRequest)(nil),      // 31: tidewater.v1.GetStatementRequest
-	(*GetStatementResponse)(nil),     // 32: tidewater.v1.GetStatementResponse
-	(*Position)(nil),                 // 33: tidewater.v1.Position
-	(*ListUsersRequest)(nil),         // 34: tidewater.v1.ListUsersRequest
-	(*ListUsersResponse)(nil),        // 35: tidewater.v1.ListUsersResponse
-	(*User)(nil),                     // 36: tidewater.v1.User
-	(*ListOpenTradesRequest)(nil),    // 37: tidewater.v1.ListOpenTradesRequest
-	(*ListOpenTradesResponse)(nil),   // 38: tidewater.v1.ListOpenTradesResponse
-	(*OpenTrade)(nil),                // 39: tidewater.v1.OpenTrade
-	(*ListBlocksRequest)(nil),        // 40: tidewater.v1.ListBlocksRequest
-	(*ListBlocksResponse)(nil),       // 41: tidewater.v1.ListBlocksResponse
-	(*ProvenBlock)(nil),              // 42: tidewater.v1.ProvenBlock
-	(*ListHandoversRequest)(nil),     // 43: tidewater.v1.ListHandoversRequest
-	(*ListHandoversResponse)(nil),    // 44: tidewater.v1.ListHandoversResponse
-	(*Handover)(nil),                 // 45: tidewater.v1.Handover
-	(*WatchBlocksRequest)(nil),       // 46: tidewater.v1.WatchBlocksRequest
-	(*WatchBlocksResponse)(nil),      // 47: tidewater.v1.WatchBlocksResponse
-	(*GetNetworkRequest)(nil),        // 48: tidewater.v1.GetNetworkRequest
-	(*GetNetworkResponse)(nil),       // 49: tidewater.v1.GetNetworkResponse
-	(*SettlementClock)(nil),          // 50: tidewater.v1.SettlementClock
-	(*Proposal)(nil),                 // 51: tidewater.v1.Proposal
-	(*CatchUp)(nil),                  // 52: tidewater.v1.CatchUp
-	(*ListEvidenceRequest)(nil),      // 53: tidewater.v1.ListEvidenceRequest
-	(*ListEvidenceResponse)(nil),     // 54: tidewater.v1.ListEvidenceResponse
-	(*Evidence)(nil),                 // 55: tidewater.v1.Evidence
-	nil,                              // 56: tidewater.v1.InstructionStatus.FieldsEntry
-	nil,                              // 57: tidewater.v1.Acknowledgement.RejectionsEntry
-	nil,                              // 58: tidewater.v1.Acknowledgement.FirstUsesEntry
-	nil,                              // 59: tidewater.v1.SubmissionReceipt.FieldsEntry
-	nil,                              // 60: tidewater.v1.GetAuthorisationResponse.FieldsEntry
-	nil,                              // 61: tidewater.v1.GetAdmissionResponse.FieldsEntry
-	nil,                              // 62: tidewater.v1.Outcome.FieldsEntry
-	nil,                              // 63: tidewater.v1.User.FieldsEntry
-	nil,                              // 64: tidewater.v1.OpenTrade.FieldsEntry
-	(*FeedRequest)(nil),              // 65: tidewater.v1.FeedRequest
-	(*GetBooksRequest)(nil),          // 66: tidewater.v1.GetBooksRequest
-	(*ListAssetsRequest)(nil),        // 67: tidewater.v1.ListAssetsRequest
-	(*ListMembersRequest)(nil),       // 68: tidewater.v1.ListMembersRequest
-	(*ListHolidaysRequest)(nil),      // 69: tidewater.v1.ListHolidaysRequest
-	(*GetGovernanceRequest)(nil),     // 70: tidewater.v1.GetGovernanceRequest
-	(*FeedResponse)(nil),             // 71: tidewater.v1.FeedResponse
-	(*GetBooksResponse)(nil),         // 72: tidewater.v1.GetBooksResponse
-	(*ListAssetsResponse)(nil),       // 73: tidewater.v1.ListAssetsResponse
-	(*ListMembersResponse)(nil),      // 74: tidewater.v1.ListMembersResponse
-	(*ListHolidaysResponse)(nil),     // 75: tidewater.v1.ListHolidaysResponse
-	(*GetGovernanceResponse)(nil),    // 76: tidewater.v1.GetGovernanceResponse
+	(Clearance)(0),                   // 4: tidewater.v1.Clearance
+	(*Block)(nil),                    // 5: tidewater.v1.Block
+	(*InstructionStatus)(nil),        // 6: tidewater.v1.InstructionStatus
+	(*FieldError)(nil),               // 7: tidewater.v1.FieldError
+	(*RetryLater)(nil),               // 8: tidewater.v1.RetryLater
+	(*SubmitRequest)(nil),            // 9: tidewater.v1.SubmitRequest
+	(*SubmitResponse)(nil),           // 10: tidewater.v1.SubmitResponse
+	(*SettleRequest)(nil),            // 11: tidewater.v1.SettleRequest
+	(*RoomRequest)(nil),              // 12: tidewater.v1.RoomRequest
+	(*TailRequest)(nil),              // 13: tidewater.v1.TailRequest
+	(*TailPage)(nil),                 // 14: tidewater.v1.TailPage
+	(*SentProof)(nil),                // 15: tidewater.v1.SentProof
+	(*SettleResponse)(nil),           // 16: tidewater.v1.SettleResponse
+	(*Acknowledgement)(nil),          // 17: tidewater.v1.Acknowledgement
+	(*FinalReceipts)(nil),            // 18: tidewater.v1.FinalReceipts
+	(*SharedProof)(nil),              // 19: tidewater.v1.SharedProof
+	(*SubmissionReceipt)(nil),        // 20: tidewater.v1.SubmissionReceipt
+	(*GetStatusRequest)(nil),         // 21: tidewater.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),        // 22: tidewater.v1.GetStatusResponse
+	(*GetAuthorisationRequest)(nil),  // 23: tidewater.v1.GetAuthorisationRequest
+	(*GetAuthorisationResponse)(nil), // 24: tidewater.v1.GetAuthorisationResponse
+	(*GetAdmissionRequest)(nil),      // 25: tidewater.v1.GetAdmissionRequest
+	(*GetAdmissionResponse)(nil),     // 26: tidewater.v1.GetAdmissionResponse
+	(*WatchOutcomesRequest)(nil),     // 27: tidewater.v1.WatchOutcomesRequest
+	(*WatchOutcomesResponse)(nil),    // 28: tidewater.v1.WatchOutcomesResponse
+	(*Outcome)(nil),                  // 29: tidewater.v1.Outcome
+	(*ListPositionsRequest)(nil),     // 30: tidewater.v1.ListPositionsRequest
+	(*ListPositionsResponse)(nil),    // 31: tidewater.v1.ListPositionsResponse
+	(*GetStatementRequest)(nil),      // 32: tidewater.v1.GetStatementRequest
+	(*GetStatementResponse)(nil),     // 33: tidewater.v1.GetStatementResponse
+	(*Position)(nil),                 // 34: tidewater.v1.Position
+	(*ListUsersRequest)(nil),         // 35: tidewater.v1.ListUsersRequest
+	(*ListUsersResponse)(nil),        // 36: tidewater.v1.ListUsersResponse
+	(*User)(nil),                     // 37: tidewater.v1.User
+	(*ListOpenTradesRequest)(nil),    // 38: tidewater.v1.ListOpenTradesRequest
+	(*ListOpenTradesResponse)(nil),   // 39: tidewater.v1.ListOpenTradesResponse
+	(*OpenTrade)(nil),                // 40: tidewater.v1.OpenTrade
+	(*ListBlocksRequest)(nil),        // 41: tidewater.v1.ListBlocksRequest
+	(*ListBlocksResponse)(nil),       // 42: tidewater.v1.ListBlocksResponse
+	(*ProvenBlock)(nil),              // 43: tidewater.v1.ProvenBlock
+	(*ListHandoversRequest)(nil),     // 44: tidewater.v1.ListHandoversRequest
+	(*ListHandoversResponse)(nil),    // 45: tidewater.v1.ListHandoversResponse
+	(*Handover)(nil),                 // 46: tidewater.v1.Handover
+	(*WatchBlocksRequest)(nil),       // 47: tidewater.v1.WatchBlocksRequest
+	(*WatchBlocksResponse)(nil),      // 48: tidewater.v1.WatchBlocksResponse
+	(*GetNetworkRequest)(nil),        // 49: tidewater.v1.GetNetworkRequest
+	(*GetNetworkResponse)(nil),       // 50: tidewater.v1.GetNetworkResponse
+	(*Builds)(nil),                   // 51: tidewater.v1.Builds
+	(*BuildInUse)(nil),               // 52: tidewater.v1.BuildInUse
+	(*SettlementClock)(nil),          // 53: tidewater.v1.SettlementClock
+	(*Proposal)(nil),                 // 54: tidewater.v1.Proposal
+	(*CatchUp)(nil),                  // 55: tidewater.v1.CatchUp
+	(*ListEvidenceRequest)(nil),      // 56: tidewater.v1.ListEvidenceRequest
+	(*ListEvidenceResponse)(nil),     // 57: tidewater.v1.ListEvidenceResponse
+	(*Evidence)(nil),                 // 58: tidewater.v1.Evidence
+	nil,                              // 59: tidewater.v1.InstructionStatus.FieldsEntry
+	nil,                              // 60: tidewater.v1.Acknowledgement.RejectionsEntry
+	nil,                              // 61: tidewater.v1.Acknowledgement.FirstUsesEntry
+	nil,                              // 62: tidewater.v1.SubmissionReceipt.FieldsEntry
+	nil,                              // 63: tidewater.v1.GetAuthorisationResponse.FieldsEntry
+	nil,                              // 64: tidewater.v1.GetAdmissionResponse.FieldsEntry
+	nil,                              // 65: tidewater.v1.Outcome.FieldsEntry
+	nil,                              // 66: tidewater.v1.User.FieldsEntry
+	nil,                              // 67: tidewater.v1.OpenTrade.FieldsEntry
+	(*FeedRequest)(nil),              // 68: tidewater.v1.FeedRequest
+	(*GetBooksRequest)(nil),          // 69: tidewater.v1.GetBooksRequest
+	(*ListAssetsRequest)(nil),        // 70: tidewater.v1.ListAssetsRequest
+	(*ListMembersRequest)(nil),       // 71: tidewater.v1.ListMembersRequest
+	(*ListHolidaysRequest)(nil),      // 72: tidewater.v1.ListHolidaysRequest
+	(*GetGovernanceRequest)(nil),     // 73: tidewater.v1.GetGovernanceRequest
+	(*FeedResponse)(nil),             // 74: tidewater.v1.FeedResponse
+	(*GetBooksResponse)(nil),         // 75: tidewater.v1.GetBooksResponse
+	(*ListAssetsResponse)(nil),       // 76: tidewater.v1.ListAssetsResponse
+	(*ListMembersResponse)(nil),      // 77: tidewater.v1.ListMembersResponse
+	(*ListHolidaysResponse)(nil),     // 78: tidewater.v1.ListHolidaysResponse
+	(*GetGovernanceResponse)(nil),    // 79: tidewater.v1.GetGovernanceResponse
 }
 var file_tidewater_v1_desk_proto_depIdxs = []int32{
 	0,  // 0: tidewater.v1.Block.stage:type_name -> tidewater.v1.Stage
 	0,  // 1: tidewater.v1.InstructionStatus.stage:type_name -> tidewater.v1.Stage
-	6,  // 2: tidewater.v1.InstructionStatus.rejection:type_name -> tidewater.v1.FieldError
-	56, // 3: tidewater.v1.InstructionStatus.fields:type_name -> tidewater.v1.InstructionStatus.FieldsEntry
+	7,  // 2: tidewater.v1.InstructionStatus.rejection:type_name -> tidewater.v1.FieldError
+	59, // 3: tidewater.v1.InstructionStatus.fields:type_name -> tidewater.v1.InstructionStatus.FieldsEntry
 	1,  // 4: tidewater.v1.FieldError.reason:type_name -> tidewater.v1.Reason
-	5,  // 5: tidewater.v1.SubmitResponse.statuses:type_name -> tidewater.v1.InstructionStatus
-	17, // 6: tidewater.v1.SubmitResponse.finals:type_name -> tidewater.v1.FinalReceipts
-	12, // 7: tidewater.v1.SettleRequest.tail:type_name -> tidewater.v1.TailRequest
-	11, // 8: tidewater.v1.SettleRequest.room:type_name -> tidewater.v1.RoomRequest
-	14, // 9: tidewater.v1.TailPage.proofs:type_name -> tidewater.v1.SentProof
-	16, // 10: tidewater.v1.SettleResponse.acknowledgement:type_name -> tidewater.v1.Acknowledgement
-	17, // 11: tidewater.v1.SettleResponse.final:type_name -> tidewater.v1.FinalReceipts
-	13, // 12: tidewater.v1.SettleResponse.tail:type_name -> tidewater.v1.TailPage
-	7,  // 13: tidewater.v1.Acknowledgement.retry:type_name -> tidewater.v1.RetryLater
-	57, // 14: tidewater.v1.Acknowledgement.rejections:type_name -> tidewater.v1.Acknowledgement.RejectionsEntry
-	58, // 15: tidewater.v1.Acknowledgement.first_uses:type_name -> tidewater.v1.Acknowledgement.FirstUsesEntry
-	19, // 16: tidewater.v1.FinalReceipts.receipts:type_name -> tidewater.v1.SubmissionReceipt
-	18, // 17: tidewater.v1.FinalReceipts.shared:type_name -> tidewater.v1.SharedProof
-	59, // 18: tidewater.v1.SubmissionReceipt.fields:type_name -> tidewater.v1.SubmissionReceipt.FieldsEntry
-	5,  // 19: tidewater.v1.GetStatusResponse.statuses:type_name -> tidewater.v1.InstructionStatus
-	60, // 20: tidewater.v1.GetAuthorisationResponse.fields:type_name -> tidewater.v1.GetAuthorisationResponse.FieldsEntry
-	61, // 21: tidewater.v1.GetAdmissionResponse.fields:type_name -> tidewater.v1.GetAdmissionResponse.FieldsEntry
-	4,  // 22: tidewater.v1.WatchOutcomesResponse.block:type_name -> tidewater.v1.Block
-	28, // 23: tidewater.v1.WatchOutcomesResponse.outcomes:type_name -> tidewater.v1.Outcome
-	62, // 24: tidewater.v1.Outcome.fields:type_name -> tidewater.v1.Outcome.FieldsEntry
+	6,  // 5: tidewater.v1.SubmitResponse.statuses:type_name -> tidewater.v1.InstructionStatus
+	18, // 6: tidewater.v1.SubmitResponse.finals:type_name -> tidewater.v1.FinalReceipts
+	13, // 7: tidewater.v1.SettleRequest.tail:type_name -> tidewater.v1.TailRequest
+	12, // 8: tidewater.v1.SettleRequest.room:type_name -> tidewater.v1.RoomRequest
+	15, // 9: tidewater.v1.TailPage.proofs:type_name -> tidewater.v1.SentProof
+	17, // 10: tidewater.v1.SettleResponse.acknowledgement:type_name -> tidewater.v1.Acknowledgement
+	18, // 11: tidewater.v1.SettleResponse.final:type_name -> tidewater.v1.FinalReceipts
+	14, // 12: tidewater.v1.SettleResponse.tail:type_name -> tidewater.v1.TailPage
+	8,  // 13: tidewater.v1.Acknowledgement.retry:type_name -> tidewater.v1.RetryLater
+	60, // 14: tidewater.v1.Acknowledgement.rejections:type_name -> tidewater.v1.Acknowledgement.RejectionsEntry
+	61, // 15: tidewater.v1.Acknowledgement.first_uses:type_name -> tidewater.v1.Acknowledgement.FirstUsesEntry
+	20, // 16: tidewater.v1.FinalReceipts.receipts:type_name -> tidewater.v1.SubmissionReceipt
+	19, // 17: tidewater.v1.FinalReceipts.shared:type_name -> tidewater.v1.SharedProof
+	62, // 18: tidewater.v1.SubmissionReceipt.fields:type_name -> tidewater.v1.SubmissionReceipt.FieldsEntry
+	6,  // 19: tidewater.v1.GetStatusResponse.statuses:type_name -> tidewater.v1.InstructionStatus
+	63, // 20: tidewater.v1.GetAuthorisationResponse.fields:type_name -> tidewater.v1.GetAuthorisationResponse.FieldsEntry
+	64, // 21: tidewater.v1.GetAdmissionResponse.fields:type_name -> tidewater.v1.GetAdmissionResponse.FieldsEntry
+	5,  // 22: tidewater.v1.WatchOutcomesResponse.block:type_name -> tidewater.v1.Block
+	29, // 23: tidewater.v1.WatchOutcomesResponse.outcomes:type_name -> tidewater.v1.Outcome
+	65, // 24: tidewater.v1.Outcome.fields:type_name -> tidewater.v1.Outcome.FieldsEntry
 	0,  // 25: tidewater.v1.ListPositionsResponse.stage:type_name -> tidewater.v1.Stage
-	33, // 26: tidewater.v1.ListPositionsResponse.positions:type_name -> tidewater.v1.Position
-	36, // 27: tidewater.v1.ListUsersResponse.users:type_name -> tidewater.v1.User
-	63, // 28: tidewater.v1.User.fields:type_name -> tidewater.v1.User.FieldsEntry
+	34, // 26: tidewater.v1.ListPositionsResponse.positions:type_name -> tidewater.v1.Position
+	37, // 27: tidewater.v1.ListUsersResponse.users:type_name -> tidewater.v1.User
+	66, // 28: tidewater.v1.User.fields:type_name -> tidewater.v1.User.FieldsEntry
 	0,  // 29: tidewater.v1.ListOpenTradesResponse.stage:type_name -> tidewater.v1.Stage
-	39, // 30: tidewater.v1.ListOpenTradesResponse.trades:type_name -> tidewater.v1.OpenTrade
+	40, // 30: tidewater.v1.ListOpenTradesResponse.trades:type_name -> tidewater.v1.OpenTrade
 	2,  // 31: tidewater.v1.OpenTrade.held_by:type_name -> tidewater.v1.Sides
 	2,  // 32: tidewater.v1.OpenTrade.cancellation_requested_by:type_name -> tidewater.v1.Sides
-	64, // 33: tidewater.v1.OpenTrade.fields:type_name -> tidewater.v1.OpenTrade.FieldsEntry
-	42, // 34: tidewater.v1.ListBlocksResponse.blocks:type_name -> tidewater.v1.ProvenBlock
-	4,  // 35: tidewater.v1.ProvenBlock.block:type_name -> tidewater.v1.Block
-	45, // 36: tidewater.v1.ListHandoversResponse.handovers:type_name -> tidewater.v1.Handover
-	4,  // 37: tidewater.v1.WatchBlocksResponse.blocks:type_name -> tidewater.v1.Block
+	67, // 33: tidewater.v1.OpenTrade.fields:type_name -> tidewater.v1.OpenTrade.FieldsEntry
+	43, // 34: tidewater.v1.ListBlocksResponse.blocks:type_name -> tidewater.v1.ProvenBlock
+	5,  // 35: tidewater.v1.ProvenBlock.block:type_name -> tidewater.v1.Block
+	46, // 36: tidewater.v1.ListHandoversResponse.handovers:type_name -> tidewater.v1.Handover
+	5,  // 37: tidewater.v1.WatchBlocksResponse.blocks:type_name -> tidewater.v1.Block
 	3,  // 38: tidewater.v1.GetNetworkResponse.condition:type_name -> tidewater.v1.Condition
-	4,  // 39: tidewater.v1.GetNetworkResponse.attested:type_name -> tidewater.v1.Block
-	4,  // 40: tidewater.v1.GetNetworkResponse.final:type_name -> tidewater.v1.Block
-	52, // 41: tidewater.v1.GetNetworkResponse.catch_up:type_name -> tidewater.v1.CatchUp
-	51, // 42: tidewater.v1.GetNetworkResponse.proposal:type_name -> tidewater.v1.Proposal
-	50, // 43: tidewater.v1.GetNetworkResponse.settlement_clock:type_name -> tidewater.v1.SettlementClock
-	55, // 44: tidewater.v1.ListEvidenceResponse.evidence:type_name -> tidewater.v1.Evidence
-	6,  // 45: tidewater.v1.Acknowledgement.RejectionsEntry.value:type_name -> tidewater.v1.FieldError
-	8,  // 46: tidewater.v1.DeskService.Submit:input_type -> tidewater.v1.SubmitRequest
-	10, // 47: tidewater.v1.DeskService.Settle:input_type -> tidewater.v1.SettleRequest
-	20, // 48: tidewater.v1.DeskService.GetStatus:input_type -> tidewater.v1.GetStatusRequest
-	22, // 49: tidewater.v1.DeskService.GetAuthorisation:input_type -> tidewater.v1.GetAuthorisationRequest
-	24, // 50: tidewater.v1.DeskService.GetAdmission:input_type -> tidewater.v1.GetAdmissionRequest
-	65, // 51: tidewater.v1.DeskService.Feed:input_type -> tidewater.v1.FeedRequest
-	66, // 52: tidewater.v1.DeskService.GetBooks:input_type -> tidewater.v1.GetBooksRequest
-	26, // 53: tidewater.v1.DeskService.WatchOutcomes:input_type -> tidewater.v1.WatchOutcomesRequest
-	29, // 54: tidewater.v1.DeskService.ListPositions:input_type -> tidewater.v1.ListPositionsRequest
-	31, // 55: tidewater.v1.DeskService.GetStatement:input_type -> tidewater.v1.GetStatementRequest
-	37, // 56: tidewater.v1.DeskService.ListOpenTrades:input_type -> tidewater.v1.ListOpenTradesRequest
-	34, // 57: tidewater.v1.DeskService.ListUsers:input_type -> tidewater.v1.ListUsersRequest
-	67, // 58: tidewater.v1.DeskService.ListAssets:input_type -> tidewater.v1.ListAssetsRequest
-	68, // 59: tidewater.v1.DeskService.ListMembers:input_type -> tidewater.v1.ListMembersRequest
-	69, // 60: tidewater.v1.DeskService.ListHolidays:input_type -> tidewater.v1.ListHolidaysRequest
-	40, // 61: tidewater.v1.DeskService.ListBlocks:input_type -> tidewater.v1.ListBlocksRequest
-	43, // 62: tidewater.v1.DeskService.ListHandovers:input_type -> tidewater.v1.ListHandoversRequest
-	46, // 63: tidewater.v1.DeskService.WatchBlocks:input_type -> tidewater.v1.WatchBlocksRequest
-	48, // 64: tidewater.v1.DeskService.GetNetwork:input_type -> tidewater.v1.GetNetworkRequest
-	53, // 65: tidewater.v1.DeskService.ListEvidence:input_type -> tidewater.v1.ListEvidenceRequest
-	70, // 66: tidewater.v1.DeskService.GetGovernance:input_type -> tidewater.v1.GetGovernanceRequest
-	9,  // 67: tidewater.v1.DeskService.Submit:output_type -> tidewater.v1.SubmitResponse
-	15, // 68: tidewater.v1.DeskService.Settle:output_type -> tidewater.v1.SettleResponse
-	21, // 69: tidewater.v1.DeskService.GetStatus:output_type -> tidewater.v1.GetStatusResponse
-	23, // 70: tidewater.v1.DeskService.GetAuthorisation:output_type -> tidewater.v1.GetAuthorisationResponse
-	25, // 71: tidewater.v1.DeskService.GetAdmission:output_type -> tidewater.v1.GetAdmissionResponse
-	71, // 72: tidewater.v1.DeskService.Feed:output_type -> tidewater.v1.FeedResponse
-	72, // 73: tidewater.v1.DeskService.GetBooks:output_type -> tidewater.v1.GetBooksResponse
-	27, // 74: tidewater.v1.DeskService.WatchOutcomes:output_type -> tidewater.v1.WatchOutcomesResponse
-	30, // 75: tidewater.v1.DeskService.ListPositions:output_type -> tidewater.v1.ListPositionsResponse
-	32, // 76: tidewater.v1.DeskService.GetStatement:output_type -> tidewater.v1.GetStatementResponse
-	38, // 77: tidewater.v1.DeskService.ListOpenTrades:output_type -> tidewater.v1.ListOpenTradesResponse
-	35, // 78: tidewater.v1.DeskService.ListUsers:output_type -> tidewater.v1.ListUsersResponse
-	73, // 79: tidewater.v1.DeskService.ListAssets:output_type -> tidewater.v1.ListAssetsResponse
-	74, // 80: tidewater.v1.DeskService.ListMembers:output_type -> tidewater.v1.ListMembersResponse
-	75, // 81: tidewater.v1.DeskService.ListHolidays:output_type -> tidewater.v1.ListHolidaysResponse
-	41, // 82: tidewater.v1.DeskService.ListBlocks:output_type -> tidewater.v1.ListBlocksResponse
-	44, // 83: tidewater.v1.DeskService.ListHandovers:output_type -> tidewater.v1.ListHandoversResponse
-	47, // 84: tidewater.v1.DeskService.WatchBlocks:output_type -> tidewater.v1.WatchBlocksResponse
-	49, // 85: tidewater.v1.DeskService.GetNetwork:output_type -> tidewater.v1.GetNetworkResponse
-	54, // 86: tidewater.v1.DeskService.ListEvidence:output_type -> tidewater.v1.ListEvidenceResponse
-	76, // 87: tidewater.v1.DeskService.GetGovernance:output_type -> tidewater.v1.GetGovernanceResponse
-	67, // [67:88] is the sub-list for method output_type
-	46, // [46:67] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	5,  // 39: tidewater.v1.GetNetworkResponse.attested:type_name -> tidewater.v1.Block
+	5,  // 40: tidewater.v1.GetNetworkResponse.final:type_name -> tidewater.v1.Block
+	55, // 41: tidewater.v1.GetNetworkResponse.catch_up:type_name -> tidewater.v1.CatchUp
+	54, // 42: tidewater.v1.GetNetworkResponse.proposal:type_name -> tidewater.v1.Proposal
+	53, // 43: tidewater.v1.GetNetworkResponse.settlement_clock:type_name -> tidewater.v1.SettlementClock
+	51, // 44: tidewater.v1.GetNetworkResponse.builds:type_name -> tidewater.v1.Builds
+	4,  // 45: tidewater.v1.Builds.clearance:type_name -> tidewater.v1.Clearance
+	52, // 46: tidewater.v1.Builds.in_use:type_name -> tidewater.v1.BuildInUse
+	4,  // 47: tidewater.v1.BuildInUse.clearance:type_name -> tidewater.v1.Clearance
+	58, // 48: tidewater.v1.ListEvidenceResponse.evidence:type_name -> tidewater.v1.Evidence
+	7,  // 49: tidewater.v1.Acknowledgement.RejectionsEntry.value:type_name -> tidewater.v1.FieldError
+	9,  // 50: tidewater.v1.DeskService.Submit:input_type -> tidewater.v1.SubmitRequest
+	11, // 51: tidewater.v1.DeskService.Settle:input_type -> tidewater.v1.SettleRequest
+	21, // 52: tidewater.v1.DeskService.GetStatus:input_type -> tidewater.v1.GetStatusRequest
+	23, // 53: tidewater.v1.DeskService.GetAuthorisation:input_type -> tidewater.v1.GetAuthorisationRequest
+	25, // 54: tidewater.v1.DeskService.GetAdmission:input_type -> tidewater.v1.GetAdmissionRequest
+	68, // 55: tidewater.v1.DeskService.Feed:input_type -> tidewater.v1.FeedRequest
+	69, // 56: tidewater.v1.DeskService.GetBooks:input_type -> tidewater.v1.GetBooksRequest
+	27, // 57: tidewater.v1.DeskService.WatchOutcomes:input_type -> tidewater.v1.WatchOutcomesRequest
+	30, // 58: tidewater.v1.DeskService.ListPositions:input_type -> tidewater.v1.ListPositionsRequest
+	32, // 59: tidewater.v1.DeskService.GetStatement:input_type -> tidewater.v1.GetStatementRequest
+	38, // 60: tidewater.v1.DeskService.ListOpenTrades:input_type -> tidewater.v1.ListOpenTradesRequest
+	35, // 61: tidewater.v1.DeskService.ListUsers:input_type -> tidewater.v1.ListUsersRequest
+	70, // 62: tidewater.v1.DeskService.ListAssets:input_type -> tidewater.v1.ListAssetsRequest
+	71, // 63: tidewater.v1.DeskService.ListMembers:input_type -> tidewater.v1.ListMembersRequest
+	72, // 64: tidewater.v1.DeskService.ListHolidays:input_type -> tidewater.v1.ListHolidaysRequest
+	41, // 65: tidewater.v1.DeskService.ListBlocks:input_type -> tidewater.v1.ListBlocksRequest
+	44, // 66: tidewater.v1.DeskService.ListHandovers:input_type -> tidewater.v1.ListHandoversRequest
+	47, // 67: tidewater.v1.DeskService.WatchBlocks:input_type -> tidewater.v1.WatchBlocksRequest
+	49, // 68: tidewater.v1.DeskService.GetNetwork:input_type -> tidewater.v1.GetNetworkRequest
+	56, // 69: tidewater.v1.DeskService.ListEvidence:input_type -> tidewater.v1.ListEvidenceRequest
+	73, // 70: tidewater.v1.DeskService.GetGovernance:input_type -> tidewater.v1.GetGovernanceRequest
+	10, // 71: tidewater.v1.DeskService.Submit:output_type -> tidewater.v1.SubmitResponse
+	16, // 72: tidewater.v1.DeskService.Settle:output_type -> tidewater.v1.SettleResponse
+	22, // 73: tidewater.v1.DeskService.GetStatus:output_type -> tidewater.v1.GetStatusResponse
+	24, // 74: tidewater.v1.DeskService.GetAuthorisation:output_type -> tidewater.v1.GetAuthorisationResponse
+	26, // 75: tidewater.v1.DeskService.GetAdmission:output_type -> tidewater.v1.GetAdmissionResponse
+	74, // 76: tidewater.v1.DeskService.Feed:output_type -> tidewater.v1.FeedResponse
+	75, // 77: tidewater.v1.DeskService.GetBooks:output_type -> tidewater.v1.GetBooksResponse
+	28, // 78: tidewater.v1.DeskService.WatchOutcomes:output_type -> tidewater.v1.WatchOutcomesResponse
+	31, // 79: tidewater.v1.DeskService.ListPositions:output_type -> tidewater.v1.ListPositionsResponse
+	33, // 80: tidewater.v1.DeskService.GetStatement:output_type -> tidewater.v1.GetStatementResponse
+	39, // 81: tidewater.v1.DeskService.ListOpenTrades:output_type -> tidewater.v1.ListOpenTradesResponse
+	36, // 82: tidewater.v1.DeskService.ListUsers:output_type -> tidewater.v1.ListUsersResponse
+	76, // 83: tidewater.v1.DeskService.ListAssets:output_type -> tidewater.v1.ListAssetsResponse
+	77, // 84: tidewater.v1.DeskService.ListMembers:output_type -> tidewater.v1.ListMembersResponse
+	78, // 85: tidewater.v1.DeskService.ListHolidays:output_type -> tidewater.v1.ListHolidaysResponse
+	42, // 86: tidewater.v1.DeskService.ListBlocks:output_type -> tidewater.v1.ListBlocksResponse
+	45, // 87: tidewater.v1.DeskService.ListHandovers:output_type -> tidewater.v1.ListHandoversResponse
+	48, // 88: tidewater.v1.DeskService.WatchBlocks:output_type -> tidewater.v1.WatchBlocksResponse
+	50, // 89: tidewater.v1.DeskService.GetNetwork:output_type -> tidewater.v1.GetNetworkResponse
+	57, // 90: tidewater.v1.DeskService.ListEvidence:output_type -> tidewater.v1.ListEvidenceResponse
+	79, // 91: tidewater.v1.DeskService.GetGovernance:output_type -> tidewater.v1.GetGovernanceResponse
+	71, // [71:92] is the sub-list for method output_type
+	50, // [50:71] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_tidewater_v1_desk_proto_init() }
@@ -4954,8 +5207,8 @@ func file_tidewater_v1_desk_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tidewater_v1_desk_proto_rawDesc), len(file_tidewater_v1_desk_proto_rawDesc)),
-			NumEnums:      4,
-			NumMessages:   61,
+			NumEnums:      5,
+			NumMessages:   63,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

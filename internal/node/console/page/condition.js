@@ -3,7 +3,7 @@
 import { closes, decidedBy } from "./blocks.js";
 import { ago, byId, count, membersOf, percent, say, sentence, shareOf, utc } from "./elements.js";
 
-const verdicts = { healthy: "Healthy", at_risk: "Confirming, with little to spare", emergency: "Emergency mode", stalled: "Stalled", catching_up: "Catching up", silent: "Its validator is silent", repairing: "Repairing the archive", retired: "Retired", wrong_clock: "Wrong clock", unreachable: "Node unreachable" };
+const verdicts = { healthy: "Healthy", at_risk: "Confirming, with little to spare", emergency: "Emergency mode", stalled: "Stalled", catching_up: "Catching up", silent: "Its validator is silent", repairing: "Repairing the archive", retired: "Retired", wrong_clock: "Wrong clock", unapproved_build: "Unapproved build", unreachable: "Node unreachable" };
 const recentBlocks = 30;
 const namedAbsent = 5;
 

@@ -13,8 +13,26 @@ function presenceOf(view) {
 
 export const describeRestart = ({ id, time_ms, base, trust }) => `The network was restarted on ${utc(time_ms)}, from height ${count(base)}. ${trust} The restart’s id is ${id}.`;
 
+const clearances = { CLEARANCE_BARRED: "not approved: vouches for nothing", CLEARANCE_ON_TRIAL: "on trial", CLEARANCE_APPROVED: "approved", CLEARANCE_UNLISTED: "counts as approved" };
+
+const askForBuilds = async (view) => (view.unreachable ? { in_use: [], canaries: [] } : ask("builds.json"));
+
+function buildsCard({ network }, { in_use, canaries }) {
+  if (in_use.length === 0) return card("Builds", note("Only a relay’s ledger node knows who runs what."));
+  const links = (indexes) => html("div", { class: "names" }, ...indexes.filter((index) => index < network.validators.length).map((index) => validatorLink(network, index)));
+  const rows = in_use.map((use) => [use.name || "unknown", clearances[use.clearance] ?? "–", stakeShare(BigInt(use.stake), network.total), links(use.validators)]);
+  return card("Builds", table(["Build", "Standing", "#Share", "Relays"], rows), facts([["Canaries", canaries.length ? links(canaries) : "None"]]),
+    note("Each relay’s build is the one that it named when it last linked to this node."));
+}
+
+function buildOf({ in_use, canaries }, index) {
+  const use = in_use.find((each) => each.name && each.validators.includes(index));
+  return `${use ? `${use.name}, ${clearances[use.clearance]}` : "Unknown"}.${canaries.includes(index) ? " It is a canary." : ""}`;
+}
+
 export async function validatorsPage(view) {
   const { network } = view;
+  const builds = await askForBuilds(view);
   const presence = presenceOf(view);
   const rows = network.validators.toSorted((a, b) => Number(b.stake - a.stake)).map((each) =>
     [validatorLink(network, each.index), roleOf(each), presence(each), count(each.stake), stakeShare(each.stake, network.total)]);
@@ -22,6 +40,7 @@ export async function validatorsPage(view) {
     html("h2", {}, "Validators"),
     card(`Epoch ${network.epoch}, protocol version ${network.version}`, table(["Validator", "Role", "Presence", "#Stake", "#Share"], rows),
       note(view.unreachable ? "This node is not answering." : "Presence is as of the last count that this node has.")),
+    buildsCard(view, builds),
     ...(network.restarts ? [card("Restarts", ...network.restarts.map((each) => html("p", {}, describeRestart(each))))] : []),
   ];
 }
@@ -48,6 +67,7 @@ export async function validatorPage(view, index) {
       ["Index", String(validator.index)], ["Role", roleOf(validator)],
       ["Stake", `${count(validator.stake)}, which is ${stakeShare(validator.stake, network.total)}`],
       ["Presence", presenceOf(view)(validator)],
+      ...(validator.relay ? [["Build", buildOf(await askForBuilds(view), validator.index)]] : []),
       ["Version", seen.version
         ? `It says that it supports protocol version ${seen.version}. The chain runs version ${network.version}.`
         : `Unknown: this node ${view.unreachable ? "is not answering" : "has had no link to it"}.`],

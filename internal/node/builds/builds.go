@@ -1,0 +1,96 @@
+// Package builds keeps what a node must remember of the builds that it has run: its first, an approval that was handed to it,
+// and how long a build on trial has agreed with the chain. epoch.Epoch.Clears has the rule that these serve.
+package builds
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"strings"
+
+	"github.com/tidewater-clearing/tidewater/internal/node/config"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
+)
+
+// FirstFile names the build with which a node came under protocol version 4. The chain can't list those builds: the amendment
+// that brings the version in must be one that release 0.2 can read. So each node remembers its own, until the operators list some.
+const FirstFile = "first-build"
+
+const approvalFile = "approval"
+
+// Files are those of one home.
+type Files struct {
+	FS   disk.FS
+	Home *config.Home
+}
+
+// firstPath is in the validator's directory, so that a leaf has the file before it becomes a relay. A ledger node on a machine of
+// its own has its own program, and its own file.
+func (f Files) firstPath() string {
+	if f.Home.Ledger.IsRemote() {
+		return filepath.Join(f.Home.Ledger.Data, FirstFile)
+	}
+	return filepath.Join(f.Home.Paths.Data, FirstFile)
+}
+
+// First returns the node's first build, or "" if it has had none.
+func (f Files) First() (string, error) {
+	text, err := f.read(f.firstPath())
+	return strings.TrimSpace(string(text)), err
+}
+
+// NoteFirst makes a build the node's first, unless it has one.
+func (f Files) NoteFirst(name func() (string, error)) error {
+	first, err := f.First()
+	if err != nil || first != "" {
+		return err
+	} else if first, err = name(); err != nil {
+		return err
+	}
+	return disk.WriteFile(f.FS, f.firstPath(), []byte(first+"\n"))
+}
+
+// ApprovalPath is where KeepApproval writes.
+func (f Files) ApprovalPath() string { return filepath.Join(f.Home.Ledger.Data, approvalFile) }
+
+// KeepApproval hands the node an amendment that approves a build, for its next start.
+func (f Files) KeepApproval(amendment *epoch.Amendment) error {
+	if err := f.FS.MakeDirectory(f.Home.Ledger.Data); err != nil {
+		return err
+	}
+	return disk.WriteFile(f.FS, f.ApprovalPath(), amendment.Append(nil))
+}
+
+// Describe returns what the files say for a build. What they can't show counts against it, and the error says why.
+func (f Files) Describe(name string, latest *epoch.Epoch) (epoch.Build, error) {
+	first, err := f.First()
+	build := epoch.Build{Name: name, IsFirst: err == nil && (first == "" || first == name)}
+	var fault error
+	if build.Approval, fault = f.approvalOf(name, latest); fault != nil {
+		err = errors.Join(err, fmt.Errorf("%s: %w", f.ApprovalPath(), fault))
+	}
+	return build, err
+}
+
+func (f Files) approvalOf(name string, latest *epoch.Epoch) (serial uint64, _ error) {
+	encoded, err := f.read(f.ApprovalPath())
+	if encoded == nil {
+		return 0, err
+	}
+	amendment, err := epoch.DecodeAmendment(encoded)
+	if err != nil || amendment.Serial <= latest.Builds.Serial { // The chain has had the last word since.
+		return 0, err
+	}
+	return latest.ApprovalOf(name, amendment)
+}
+
+// read returns nil if there is no such file.
+func (f Files) read(path string) ([]byte, error) {
+	data, err := disk.ReadFile(f.FS, path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return data, err
+}
