@@ -37,7 +37,7 @@ const layers = `
 	lab/steps
 	lab/bench/record lab/scenario
 	lab/adversary lab/next
-	node node/builds node/config node/founding
+	node node/builds node/config node/founding node/replay
 	node/genesiscache node/logqueue node/pressure node/watchdog
 
 	validator/engine
@@ -48,7 +48,7 @@ const layers = `
 	validator/pace validator/waits
 
 	ledgernode/observer
-	ledgernode/bucket ledgernode/replay
+	ledgernode/bucket
 	ledgernode
 	ledgernode/api ledgernode/api/apitest node/console
 	ledgernode/catchup

@@ -17,7 +17,9 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/cli/clitest"
 	"github.com/tidewater-clearing/tidewater/internal/format1/recording"
 	"github.com/tidewater-clearing/tidewater/internal/node"
+	"github.com/tidewater-clearing/tidewater/internal/node/builds"
 	"github.com/tidewater-clearing/tidewater/internal/node/config"
+	"github.com/tidewater-clearing/tidewater/internal/release"
 	"github.com/tidewater-clearing/tidewater/internal/storage/objects"
 	"github.com/tidewater-clearing/tidewater/internal/testkit"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
@@ -61,6 +63,11 @@ func TestTheRecordedNetworkOfVersion3UpgradesUnderLoadAndGoesOn(t *testing.T) {
 		t.Errorf("member 4 should have USD %s beside its coupon:\n%s", want, m.as("4", "positions"))
 	}
 	m.checkBooksOfVersion3()
+	for _, directory := range []string{"validators/3/data", "machines/first/ledger", "machines/standby/ledger"} {
+		if first, err := os.ReadFile(filepath.Join(devnet, directory, builds.FirstFile)); string(first) != must.Get(release.Build())+"\n" {
+			t.Errorf("%s has %q as the build that brought version 4 in: %v", directory, first, err)
+		}
+	}
 	clitest.WriteText(t, m.dir, "gateway/state/moved", "")
 	c := &custodian{T: t, dir: m.dir, name: "gateway", member: 1, seen: map[string]bool{}}
 	c.start()

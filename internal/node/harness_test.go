@@ -54,6 +54,7 @@ type validator struct {
 	api              *client.Connection
 	rewire           func(*node.Wiring)
 	versions         versions.Set
+	build            string
 	cancel           context.CancelFunc
 	ended            chan error
 	// ledgerEnded has why its ledger nodes have ended by themselves, as far as there is room.
@@ -145,7 +146,7 @@ func (v *validator) Outbound(to stake.Index) (delay time.Duration, cut bool) {
 func (v *validator) options() node.Options {
 	ledgerEnded := v.ledgerEnded
 	return node.Options{
-		Home: v.home, FS: v.disk, LedgerFS: v.ledgerDisk, Now: v.now, Log: prefixed{v}, Shaper: v, Rewire: v.rewire, Versions: v.versions,
+		Home: v.home, FS: v.disk, LedgerFS: v.ledgerDisk, Now: v.now, Log: prefixed{v}, Shaper: v, Rewire: v.rewire, Versions: v.versions, Build: v.build,
 		LedgerEnded: func(err error) {
 			select {
 			case ledgerEnded <- err:

@@ -1,9 +1,12 @@
 package epoch_test
 
 import (
+	"encoding/hex"
 	"errors"
+	"os"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -100,4 +103,13 @@ func TestCanariesHoldUnder30PercentOfAnyTable(t *testing.T) {
 			}
 		}
 	})
+}
+
+// sdk/typescript reads the same file.
+func TestTheBytesOfAnAmendmentOfBuilds(t *testing.T) {
+	terms := &epoch.SetBuilds{Approve: []string{newBuild}, Withdraw: []string{oldBuild}, Canaries: []stake.Index{3, 300}, TrialSeconds: 60, IsUrgent: true}
+	shared := strings.TrimSpace(string(must.Get(os.ReadFile("../../../receipt/testdata/cases/builds.hex"))))
+	if got := hex.EncodeToString((&epoch.Amendment{Terms: terms, Serial: 2, After: 1}).Append(nil)); got != shared {
+		t.Errorf("they are %s", got)
+	}
 }

@@ -170,3 +170,9 @@ test("a node is asked for handovers by one call at a time, whoever wants them", 
   await Promise.all(Array.from({ length: 8 }, () => assert.rejects(history.fetch("https://liar", ask, t.signal), Invalid)));
   assert.equal(most, 1);
 });
+
+test("a change of the approved builds leaves the table as it was", () => {
+  const amendment = Buffer.from(readFileSync(inRepository("receipt/testdata/cases/builds.hex"), "utf8").trim(), "hex");
+  const next = applyChange(genesis, { epoch: 1, base: genesis.id, id: genesis.id, amendments: [amendment] }).next().value!;
+  assert.deepEqual([next.epoch, next.validators, next.relays], [1, genesis.validators, genesis.relays]);
+});
