@@ -69,6 +69,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [funded-trades](funded-trades.md) | Funded trades overtake a backlog, the night costs half, and a larger last window |
 | [debts-outlast-obstacles](debts-outlast-obstacles.md) | How a closing leg or a claim waits for a suspension, a freeze or a quota to pass |
 | [a-night-without-pauses](a-night-without-pauses.md) | Only a transfer whose ending is in doubt waits, and the clock works in small blocks that follow at once |
+| [hostile-nights](hostile-nights.md) | What hostile members can still delay, and where a night's time goes |
 | [turns](turns.md) | What may go ahead of a clock that is behind, and the exceptions that must stay |
 | [settlement-clock](settlement-clock.md) | A backlog that only delays: the property, large days, hostile members and the night |
 | [netting](netting.md) | Which waiting trades settle together, against the linear relaxation |
@@ -507,7 +508,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [689](bugs/bug-689-a-leaf-insists-at-the-start.md) | a leaf insists on a full relay as the network starts | **open** |
 | [709](bugs/bug-709-a-rest-outlasts-a-stall.md) | a rest doesn't end during a stall | mended |
 | [710](bugs/bug-710-no-last-call-after-a-holiday.md) | in a long stall, a trade that a holiday has spared gets no last call | mended |
-| [711](bugs/bug-711-a-contesting-transfer-waits.md) | a transfer that contests a backlog waits for it | mended |
+| [711](bugs/bug-711-a-contesting-transfer-waits.md) | a transfer that contests a backlog waits for it | mended, but for one whose ending depends on it (666) |
 | [712](bugs/bug-712-a-nights-first-block.md) | ten members can make a night's first block take over an interval | **open** |
 | [713](bugs/bug-713-priorities-halve-a-large-night.md) | mixed priorities halve what a large night settles | mended |
 | [716](bugs/bug-716-a-vain-claim-refused-a-circle.md) | an older trade that could not settle had a circle refused | mended |
@@ -885,6 +886,9 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1040](bugs/bug-1040-a-late-ready-vote.md) | a change never started if a new relay's Ready vote was always late | mended |
 | [1060](bugs/bug-1060-a-listing-changed-a-request-in-use.md) | a data race in the Go client's lists | mended |
 | [1061](bugs/bug-1061-a-slow-clock-witnessed-old-blocks.md) | a slow clock let the Go client trust a retired table's block | mended |
+| [1085](bugs/bug-1085-a-transfer-waited-for-tomorrows-trades.md) | a transfer waited for trades that were not due, and behind another member's | mended |
+| [1086](bugs/bug-1086-an-early-transfer-was-seen-too-late.md) | a transfer that went on before its turn could change a later trade's time or room | mended |
+| [1087](bugs/bug-1087-a-funded-trade-waited-for-a-nights-judging.md) | a funded trade waited until a hostile night had been judged | mended |
 | [1115](bugs/bug-1115-part-of-an-envelope-had-no-sending-time.md) | the Go client lost all its links over part of an envelope | mended |
 
 | What no design can mend | |

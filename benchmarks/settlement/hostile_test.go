@@ -176,6 +176,20 @@ func TestOneHostileMemberAtMidnightDelaysAStrangerByAtMostFourSeconds(t *testing
 	}
 }
 
+// The budget shrinks with the room, so that judging it takes as many blocks.
+func TestNoNumberOfHostileMembersAtMidnightDelaysAStrangersFundedPayment(t *testing.T) {
+	testkit.Slow(t)
+	const scale = 64
+	for _, members := range []int{10, 179} {
+		h := &hostile{Rand: rand.New(rand.NewPCG(3, 3)), load: easy, members: members}
+		m := h.openMarket()
+		m.Limits.Open, m.Limits.SpareOpen, m.Limits.Budget, m.Limits.Window = m.Limits.Open/scale, m.Limits.SpareOpen/scale, m.Limits.Budget/scale, m.Limits.Window/scale
+		if late, _ := h.play(t, m, midnight, 3); late > 0 {
+			t.Errorf("%d members make the stranger's payment %v s late", members, late)
+		}
+	}
+}
+
 func TestOneHostileMemberAtMidnightDelaysAStrangersCircleByAtMostFourSeconds(t *testing.T) {
 	testkit.Slow(t)
 	if openbug.Fails(t, 287, "s late") {

@@ -40,6 +40,9 @@ func (x *execution) setBudget(parent *registry) {
 	if !isHurried || x.Protocol < 4 {
 		limit = x.Agenda.Pace.Of(limit)
 	}
+	if !isHurried && x.Agenda.Pace == state.FirstPace && x.trading.HasBegunNight() { // No block follows this one for an interval.
+		limit *= 2
+	}
 	x.Budget = state.BudgetOf(limit, isHurried)
 }
 
@@ -90,8 +93,9 @@ func (at *layer) describeClock() Clock {
 func (x *execution) beginBlock() {
 	if x.runClockTo(state.BlockBegins); x.Overtaking {
 		begins := x.Retract()
-		x.trading.LetTransfersOn()
-		x.trading.Overtake(trades.Hazards{Record: x.paying.NextClaims(), Repayment: x.payouts.NextRepayment(), CutOff: x.Hours().NextCutOff(x.Clock - 1)})
+		hazards := trades.Hazards{Record: x.paying.NextClaims(), Repayment: x.payouts.NextRepayment(), CutOff: x.Hours().NextCutOff(x.Clock - 1)}
+		x.trading.LetTransfersOn(hazards)
+		x.trading.Overtake(hazards)
 		x.Note(begins)
 	}
 }

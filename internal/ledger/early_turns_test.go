@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"flag"
 	"fmt"
 	"maps"
 	"math"
@@ -75,6 +76,18 @@ func drawBlocksOfTransfers(random *rand.Rand, hasPayouts bool) (blocks []string)
 	return blocks
 }
 
+// addLaterDebts has positions owe more than they hold, some time after the backlog or within it. It also has the backlog end a trade
+// that could have covered a transfer.
+func addLaterDebts(random *rand.Rand, blocks []string) {
+	account := func() string { return []string{"0", "1", "2", "77"}[random.IntN(4)] }
+	for i := range 3 {
+		blocks[0] += fmt.Sprintf("debt%d DVP %s>%s bond=%d EUR=%d due=%s\n", i, account(), account(), 1+random.IntN(300), 1+random.IntN(200_000), []string{"1h", "1h", "5s"}[random.IntN(3)])
+	}
+	buyer := account()
+	blocks[0] += fmt.Sprintf("vain FOP %s>%s bond=%d due=2s\n40x more# PAY 3>3 EUR=1 due=2500ms give-up=2600ms\n", account(), buyer, 90+random.IntN(100))
+	blocks[2] += fmt.Sprintf("hopeful DVP %s>%s bond=%d EUR=%d\n", buyer, account(), 90+random.IntN(100), 1+random.IntN(150_000))
+}
+
 // putOff makes the blocks' times so many seconds later, and has MIDNIGHT stand for the first day's end.
 func putOff(blocks []string, seconds int) {
 	times := regexp.MustCompile(`=[0-9]+m?s\b`)
@@ -84,12 +97,24 @@ func putOff(blocks []string, seconds int) {
 	}
 }
 
+var (
+	transferSeeds     = flag.Uint64("transfer-seeds", 700, "how many small nights to draw transfers for")
+	firstTransferSeed = flag.Uint64("first-transfer-seed", 0, "the seed of the first")
+)
+
 func TestATransferThatGoesOnBeforeItsTurnChangesNoEnding(t *testing.T) {
 	early := 0
-	for seed := range uint64(400) {
-		blocks := drawBlocksOfTransfers(rand.New(rand.NewPCG(seed, 0)), seed >= 200)
-		late := 0
-		if seed >= 200 { // A day ends as the night falls due, or just after.
+	seeds := []uint64{2773} // That one has failed.
+	for seed := range *transferSeeds {
+		seeds = append(seeds, *firstTransferSeed+seed)
+	}
+	for _, seed := range seeds {
+		random, hasPayouts := rand.New(rand.NewPCG(seed, 0)), seed%400 >= 200
+		blocks, late := drawBlocksOfTransfers(random, hasPayouts), 0
+		if seed >= 400 {
+			addLaterDebts(random, blocks)
+		}
+		if hasPayouts { // A day ends as the night falls due, or just after.
 			late = 6 + int(seed%3)
 			putOff(blocks, late)
 		}
@@ -116,5 +141,15 @@ func TestATransferThatGoesOnBeforeItsTurnChangesNoEnding(t *testing.T) {
 	}
 	if early < 5 {
 		t.Errorf("only %d transfers have gone on before their turns", early)
+	}
+}
+
+func TestOneMembersWaitingTransfersKeepNoStrangersWaiting(t *testing.T) {
+	s := newScript(t, 100_000)
+	s.block("1s", "300x own# PAY 3>3 EUR=10_00 due=2s\nbrings FOP 1>0 bond=50 due=2s")
+	s.block("2s", "")
+	s.block("3s", "9000x crowd# PAY 3>3 EUR=1\nneeds FOP 0>77 bond=120")
+	if s.block("4s", ""); s.play.fates["needs"] != "settled at 3s; " || s.play.fates["crowd#0"] != "" {
+		t.Errorf("the stranger's transfer is %q, and the first of the others %q", s.play.fates["needs"], s.play.fates["crowd#0"])
 	}
 }

@@ -151,6 +151,12 @@ func (t *Map[Value]) resize(slots int) {
 	}
 }
 
+// Clear removes all keys, and keeps the memory.
+func (t *Map[Value]) Clear() {
+	clear(t.slots)
+	t.used = 0
+}
+
 func (t *Map[Value]) Clone() Map[Value] { return Map[Value]{slices.Clone(t.slots), t.used} }
 
 // Prefetch asks for a key's slot, ahead of its use.

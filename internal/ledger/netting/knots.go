@@ -92,12 +92,14 @@ func (t *table) batches() (all []batch) {
 	for knot, size := range sizes {
 		t.spend(2)
 		knots[knot], room = room[:0:size], room[size:]
-		class := bits.Len32(uint32(size) / 16)
-		bySize[class] = append(bySize[class], int32(knot))
 	}
 	for i, number := range t.open {
 		t.spend(1)
 		knots[knotOf[i]] = append(knots[knotOf[i]], number)
+	}
+	for _, knot := range t.byBond(knots) {
+		class := bits.Len32(uint32(sizes[knot]) / 16)
+		bySize[class] = append(bySize[class], knot)
 	}
 	filled := batchSize
 	for _, knot := range slices.Concat(bySize[:]...) {
@@ -108,4 +110,22 @@ func (t *table) batches() (all []batch) {
 		all[len(all)-1] = append(all[len(all)-1], knots[knot])
 	}
 	return all
+}
+
+// byBond returns the knots' numbers, with those together whose first trades are in one bond. The ledger files its trades by bond, so
+// a slice then changes a few corners of its indexes, and not all of them.
+func (t *table) byBond(knots [][]int32) []int32 {
+	groups, places := [][]int32{nil}, map[uint32]int{}
+	for knot, units := range knots {
+		t.spend(3)
+		place := 0
+		if bonds := t.Units[units[0]].firstTrade().Securities; bonds.moves() {
+			asset := t.Positions[bonds.From].Asset
+			if place = places[asset]; place == 0 {
+				place, places[asset], groups = len(groups), len(groups), append(groups, nil)
+			}
+		}
+		groups[place] = append(groups[place], int32(knot))
+	}
+	return slices.Concat(groups...)
 }

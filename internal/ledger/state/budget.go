@@ -25,6 +25,9 @@ const (
 // and send it to its members takes the clock's time too. QueueWork is for a trade that joins the queues, which a night makes large.
 const ServingWork, QueueWork = 3000, 2000
 
+// SettleWork is what a matched trade counts as it settles, and leastSettleWork one with a single instruction.
+const leastSettleWork, SettleWork = TryWork + ChangeWork + LeafWork + ServingWork, leastSettleWork + LeafWork + ServingWork
+
 // standardBudget is about a second. A block that desks are waiting for has only a share.
 const standardBudget, hurriedShare = 1_000_000_000, 16
 

@@ -1,15 +1,18 @@
 package state
 
-// An Interval sums up what instructions have changed between the clock's time and the present, apart from positions.
+// An Interval sums up what instructions have changed between the clock's time and the present.
 type Interval struct {
 	// ended has how far the debts of each position have fallen. changed has the settings of accounts and members that were set.
 	ended   map[Figure]uint64
 	changed map[Figure]bool
+	// taken has each position's debits, once someone has asked.
+	taken  map[Figure]uint64
+	events []Event
 }
 
 // Interval goes through the whole agenda.
-func (u *Update) Interval() Interval {
-	v := Interval{map[Figure]uint64{}, map[Figure]bool{}}
+func (u *Update) Interval() *Interval {
+	v := &Interval{ended: map[Figure]uint64{}, changed: map[Figure]bool{}, events: u.Agenda.Events}
 	for _, e := range u.Agenda.Events {
 		if e.Kind != Changed {
 			continue
@@ -27,10 +30,23 @@ func (u *Update) Interval() Interval {
 }
 
 // Ended returns the most that a position may have owed at any point, beyond what it owes now.
-func (v Interval) Ended(at Place) uint64 { return v.ended[OwedFigure|at.Figure()] }
+func (v *Interval) Ended(at Place) uint64 { return v.ended[OwedFigure|at.Figure()] }
+
+// Taken returns the most that a position may have held at any point, beyond what it holds now.
+func (v *Interval) Taken(at Place) uint64 {
+	if v.taken == nil {
+		v.taken = map[Figure]uint64{}
+		for _, e := range v.events {
+			if f := Figure(e.Subject); e.Kind == Changed && e.Value < 0 && f < unsolicitedFigure {
+				v.taken[f] = min(v.taken[f]+uint64(-e.Value), MaxPosition)
+			}
+		}
+	}
+	return v.taken[at.Figure()]
+}
 
 // HasChanged reports whether an account or its member may have had other settings at some point.
-func (v Interval) HasChanged(p Party) bool {
+func (v *Interval) HasChanged(p Party) bool {
 	return v.changed[unsolicitedFigure|Figure(p.Word())] || v.changed[cashFigure|Figure(p.Word())] || v.changed[suspendedFigure|Figure(p.Member)]
 }
 

@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
@@ -91,6 +92,16 @@ func (u *Update) EmitFor(open *OpenInstruction, outcome instruction.Outcome, pro
 	u.Leaves = append(doubled(u.Leaves), Leaf{})
 	leaf := &u.Leaves[len(u.Leaves)-1]
 	leaf.Body, leaf.Source, leaf.Outcome, leaf.Progress = open.Body, source, outcome, progress
+}
+
+// Expect readies the block's lists for the clock to settle as many of so many trades as its budget allows. A night's lists would
+// otherwise be copied several times, into memory that is fresh and so dear.
+func (u *Update) Expect(trades int) {
+	const enough, writes = 4096, 3
+	if trades = min(trades, u.Budget.Left()/leastSettleWork); trades >= enough && cap(u.Leaves) < len(u.Leaves)+trades/2 {
+		u.Leaves, u.Places = slices.Grow(u.Leaves, trades+enough), slices.Grow(u.Places, trades+enough)
+		u.undo.changes = slices.Grow(u.undo.changes, writes*trades)
+	}
 }
 
 // Said returns a progress as a leaf takes it, with the clock's time if the clock is at work.

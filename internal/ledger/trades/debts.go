@@ -52,7 +52,8 @@ type risks struct {
 	sales, repos int
 	sweeps       int
 	// turns are the instructions that await their turn, if the member has signed them or a side that they match.
-	turns int
+	// transfers are the immediate ones among those.
+	turns, transfers int
 	// purchases are the member's own among those, which may match at a higher amount than they give.
 	purchases int
 	// issues are its own too, and make its payouts dearer.
@@ -119,7 +120,10 @@ func (d *debts) count(t *trade, change int) {
 	case t.awaitsTurn():
 		for _, member := range t.members {
 			if t.sidesOf(member) != 0 || t.extras.turn.matches {
-				d.risksOf(member).turns += change
+				risks := d.risksOf(member)
+				if risks.turns += change; t.isImmediateTransfer() {
+					risks.transfers += change
+				}
 			}
 		}
 		if !t.kind.OneSided() || t.extras.turn.matches {

@@ -1,37 +1,31 @@
 package trades
 
 import (
+	"slices"
+
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
 )
 
 // A transfer that awaits its turn needn't wait for the whole backlog. Say that it sells what a funded trade brings, which the
 // clock settles in the first second of a night. From then on each position that the transfer touches may hold enough for all that
-// could ever debit it. It then makes no difference to anything when the transfer moves, so it goes ahead, as of its own time.
+// could ever debit it. It then makes no difference to anything when the transfer moves, so it goes ahead, as of its own time. So does one
+// that nothing in the backlog can cover any more.
 //
 // As with overtaking.go, no rule depends on this file, and it leaves to the clock whatever it can't be sure of.
 
-// mostLookedAt is how many of the oldest waiting instructions a block looks at.
+// mostLookedAt is how many waiting transfers a block looks at. The members that have more share it equally.
 const mostLookedAt = 1 << 13
 
 // LetTransfersOn carries out the waiting transfers that the rest of the backlog can't touch.
-func (x *Run) LetTransfersOn() {
-	if x.Protocol < 4 || x.register.aside == 0 || x.NextChangeOfHours(x.Clock-1) <= x.Time {
+func (x *Run) LetTransfersOn(h Hazards) {
+	if x.Protocol < 4 || x.queues.transfers.Len() == 0 || x.NextChangeOfHours(x.Clock-1) <= x.Time {
 		return
 	}
-	interval, looked := x.Interval(), 0
-	for _, e := range x.Agenda.Events {
-		if e.Kind != state.TradeDeferred {
-			continue
-		}
-		waiting := x.register.trade(e.Subject)
-		if waiting == nil {
-			continue
-		}
-		if looked++; looked > mostLookedAt {
-			return
-		}
-		if t, isTransfer := x.transferOf(waiting); isTransfer && x.isUncontested(&t, interval) {
+	interval, h := x.Interval(), x.duringReview(h)
+	for _, number := range x.oldestTransfers() {
+		waiting := x.register.trade(number)
+		if t, isTransfer := x.transferOf(waiting); isTransfer && x.isUncontested(&t, interval, h) {
 			x.Now, x.Belated = waiting.deferredTo, true
 			x.takeTurn(waiting)
 			x.Now, x.Belated = x.Time, false
@@ -39,12 +33,45 @@ func (x *Run) LetTransfersOn() {
 	}
 }
 
+// oldestTransfers returns the numbers of each member's share of those that wait, in order.
+func (x *Run) oldestTransfers() (numbers []uint64) {
+	counts := make([]int, len(x.register.shares))
+	for member, share := range x.register.shares {
+		counts[member] = share.aside
+	}
+	most := fairShare(counts, mostLookedAt)
+	for member, share := range x.register.shares {
+		if share.aside == 0 {
+			continue
+		}
+		end := len(numbers) + most
+		for key := range x.queues.transfers.From([2]uint64{uint64(member)}) {
+			if key[0] != uint64(member) || len(numbers) == end {
+				break
+			}
+			numbers = append(numbers, key[1])
+		}
+	}
+	slices.Sort(numbers)
+	return numbers
+}
+
+// isImmediateTransfer reports whether an instruction that awaits its turn may end at that.
+func (t *trade) isImmediateTransfer() bool {
+	moves := t.kind == instruction.FOP || t.kind == instruction.DVP || t.kind == instruction.Pay || t.kind.OneSided()
+	return moves && t.immediate && t.held == 0 && !t.isRepo()
+}
+
+// transferKey is zero unless a trade is such a one, and waits in room of its own. The trade may be nil.
+func (t *trade) transferKey() [2]uint64 {
+	if t == nil || !t.isAside() || !t.isImmediateTransfer() {
+		return [2]uint64{}
+	}
+	return [2]uint64{uint64(t.sides[0].Sender), t.number}
+}
+
 // transferOf returns the trade that a waiting instruction will make, if that is sure to end at its turn, and nothing names it.
 func (x *Run) transferOf(waiting *trade) (t trade, isTransfer bool) {
-	moves := waiting.kind == instruction.FOP || waiting.kind == instruction.DVP || waiting.kind == instruction.Pay || waiting.kind.OneSided()
-	if !moves || !waiting.isAside() || !waiting.immediate || waiting.isRepo() {
-		return t, false
-	}
 	var in instruction.Instruction
 	_ = in.ParseBody(waiting.sides[0].Body) // It has parsed before.
 	x.Now = waiting.deferredTo
@@ -55,7 +82,7 @@ func (x *Run) transferOf(waiting *trade) (t trade, isTransfer bool) {
 	if t.kind.OneSided() {
 		other := x.matchFor(&in, waiting)
 		if other == nil || x.queues.awaited.counts.Get(t.termsWord()) > 1 || !x.isLive(other) || other.since > x.Now || other.hasLinks() || other.followed ||
-			x.IsNamed(other.sides[0].Newest.Key) || other.whole != t.whole {
+			x.IsNamed(other.sides[0].Newest.Key) || other.whole != t.whole || x.mayFreeRoom(other, waiting) {
 			return t, false
 		}
 		t = joined(waiting, other)
@@ -64,25 +91,60 @@ func (x *Run) transferOf(waiting *trade) (t trade, isTransfer bool) {
 	return t, t.immediate && t.held == 0 && x.Now <= t.giveUp && x.SessionOf(0, t.cash != 0).Due == 0
 }
 
-// isUncontested reports whether all of a waiting transfer's positions have held enough for every debit, its own included, ever
-// since the clock's time.
-func (x *Run) isUncontested(t *trade, interval state.Interval) bool {
-	for range x.rest.CouponsOf(x.Assets.Index(t.bond)) { // Who held the bond when matters to those.
-		return false
+// mayFreeRoom reports whether another waiting instruction may need the share that a side leaves as it matches a waiting one. The
+// clock would see that too late.
+func (x *Run) mayFreeRoom(side, waiting *trade) bool {
+	sender := side.sides[0].Sender
+	others := x.register.shareOf(sender).aside
+	if sender == waiting.sides[0].Sender {
+		others--
 	}
+	return !side.borrowed && others > 0
+}
+
+// isUncontested reports whether a waiting transfer is sure to be short, or else all of its positions are clear.
+func (x *Run) isUncontested(t *trade, interval *state.Interval, h Hazards) bool {
 	if x.mayBeRepaid(t) || interval.HasChanged(t.seller) || interval.HasChanged(t.buyer) {
 		return false
 	}
-	d := &x.queues.debts
 	for leg := range t.moving {
-		for _, key := range [...]state.PositionKey{leg.from, leg.to} {
-			at, word := x.PlaceOf(key), d.wordOf(key)
-			others := x.withTolerance(x.reachOn(key, key.Asset == t.cash).byOthers, d.risksOf(key.Member).purchases, key.Asset)
-			debits := state.Supply{Low: others}.Plus(interval.Ended(at)).Plus(capped(x.queues.owedBy(word))).Plus(capped(d.feared.Get(word))).Plus(capped(d.pending.Get(word)))
-			if debits.Exceeds(min(x.Least(at), mostOwed-1)) || interval.HasChanged(key.Party) {
-				return false
-			}
+		if !t.partial && x.staysShort(leg, leg.from.Asset == t.cash, interval) {
+			return true
+		}
+		if !x.isClear(leg.from, leg.from.Asset == t.cash, interval, h) {
+			return false
+		}
+	}
+	for range x.rest.CouponsOf(x.Assets.Index(t.bond)) { // Who held the bond when matters to those.
+		return false
+	}
+	for leg := range t.moving {
+		if !x.isClear(leg.to, leg.to.Asset == t.cash, interval, h) {
+			return false
 		}
 	}
 	return !x.contestsLimits(t)
+}
+
+// staysShort reports whether a leg lacks its cover at every point from the clock's time on, whatever the backlog still brings.
+func (x *Run) staysShort(leg movement, isCash bool, interval *state.Interval) bool {
+	most := x.Balance(leg.from) + x.reachOn(leg.from, isCash).brought
+	return most < leg.quantity && interval.Taken(x.PlaceOf(leg.from)) < leg.quantity-most && !interval.HasChanged(leg.from.Party)
+}
+
+// isClear reports whether a position has held enough for every debit ever since the clock's time, the waiting transfers' included.
+// Trades that await a later date count only beside a due one, since they decide whether that is funded.
+func (x *Run) isClear(key state.PositionKey, isCash bool, interval *state.Interval, h Hazards) bool {
+	d := &x.queues.debts
+	at, word, risks, reach := x.PlaceOf(key), d.wordOf(key), d.risksOf(key.Member), x.reachOn(key, isCash)
+	pending, ended := capped(d.pending.Get(word)), interval.Ended(at)
+	debits := state.Supply{Low: x.withTolerance(reach.byOthers, risks.purchases, key.Asset)}.Plus(ended).Plus(pending)
+	hasOnlyTransfers := reach.byTrades <= pending && reach.byOthers == 0 && ended == 0 && risks.turns == risks.transfers
+	if !hasOnlyTransfers || x.Calendar.DateAt(x.Clock) != x.Calendar.DateAt(x.Time) { // A new day may bring trades that were rolled.
+		if isCash && h.Record <= x.Time && risks.sales+risks.repos+risks.turns > risks.transfers { // A claim is owed long before it is due.
+			return false
+		}
+		debits = debits.Plus(capped(x.queues.owedBy(word))).Plus(capped(d.feared.Get(word)))
+	}
+	return !debits.Exceeds(min(x.Least(at), mostOwed-1)) && !interval.HasChanged(key.Party)
 }

@@ -17,6 +17,12 @@ func newFigureList(expected int) figureList {
 	return figureList{make([]state.Figure, 0, expected), new(hashtable.New(expected))}
 }
 
+// clear is only for a list that has no other versions.
+func (l *figureList) clear() {
+	l.figures = l.figures[:0]
+	l.indexes.Clear()
+}
+
 func (l *figureList) find(f state.Figure) (index int, found bool) {
 	index = int(l.indexes.Get(uint64(f))) - 1
 	return index, uint(index) < uint(len(l.figures)) && l.figures[index] == f

@@ -58,6 +58,17 @@ func (x *Run) judgeNext() bool {
 	return len(some) > 0
 }
 
+// endJudging reports false if the funded trades must wait for another block. They do if this is a night's first, and can't settle
+// them all: each member's share then overtakes the clock, which it can't once that has begun on them.
+func (x *Run) endJudging() bool {
+	r := x.register
+	if x.Now > x.ParentTime() && len(r.funded) > x.Budget.Left()/state.SettleWork && x.HasBegunNight() {
+		return false
+	}
+	r.phase, r.funded = settlingFunded, inRounds(r.funded)
+	return true
+}
+
 func (x *Run) isFunded(t *trade) bool {
 	for leg := range t.moving {
 		if !x.holdsAllItOwes(leg.from) || x.rest.IsPayoutDue(leg.from, x.Now, x.OnClock) {
@@ -93,15 +104,18 @@ func inRounds(funded []uint64) []uint64 {
 // settleNextFunded settles the next few funded trades, and reports false if there are none.
 func (x *Run) settleNextFunded() bool {
 	r := x.register
+	x.Expect(len(r.funded))
 	count := min(len(r.funded), settledAtOnce, 1+x.Budget.Left()/state.ChangeWork)
 	for _, entry := range r.funded[:count] {
 		x.wanted = append(x.wanted, entry%(1<<numberBits))
 	}
 	r.funded = r.funded[count:]
 	for _, t := range x.warmed(new(x.unpacked()), x.resolveTrade, x.reachTrade) {
-		if t.isDueAfterHours() && t.step == instruction.AwaitingDate {
+		switch {
+		case x.Protocol >= 4 && t.closing && t.due > x.Now: // It has opened ahead of the clock.
+		case t.isDueAfterHours() && t.step == instruction.AwaitingDate:
 			x.postpone(t) // A cycle might come too late for it to be judged in the morning.
-		} else if !x.settleFunded(t) {
+		case !x.settleFunded(t):
 			r.noCallBefore = min(r.noCallBefore, t.lapse)
 		}
 	}

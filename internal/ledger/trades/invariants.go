@@ -13,7 +13,7 @@ func (q *Queues) Keys() int {
 	return q.unmatched.byTerms.Len() + q.unmatched.others.Len() + q.dated.Len() + q.alarms.Len() + q.fresh.Len() + q.short.Len() + q.otherLegs.Len() + q.links.keys.Len() +
 		q.awaited.counts.Len() + q.untried.Len() + q.debts.unpressed.Len() + q.debts.feared.Len() + q.debts.pending.Len() + q.debts.parts.Len() + q.owing.Len() + q.heirs.Len() + q.lastMoments.Len() +
 		q.pressure.night.out.Len() + q.pressure.night.shared.Len() + q.pressure.due.out.Len() + q.pressure.due.in.words() + q.pressure.held.out.Len() + q.pressure.held.in.words() +
-		q.debts.undelivered.Len() + q.debts.lent.Len() + q.debts.sweeps.Len() + q.debts.swept.Len() + q.debts.unmade.Len() + q.obstructed.Len()
+		q.debts.undelivered.Len() + q.debts.lent.Len() + q.debts.sweeps.Len() + q.debts.swept.Len() + q.debts.unmade.Len() + q.obstructed.Len() + q.transfers.Len()
 }
 
 // mostChecked keeps CheckInvariants from making a large day's tests quadratic.
@@ -27,7 +27,7 @@ func (x *Run) CheckInvariants() {
 	q, rebuilt := x.queues, QueuesOf(x.register)
 	invariant.Check(haveSameKeys(&q.dated, &rebuilt.dated) && q.alarms.agreesWith(&rebuilt.alarms) && haveSameKeys(&q.fresh, &rebuilt.fresh) &&
 		haveSameKeys(&q.short, &rebuilt.short) && haveSameKeys(&q.otherLegs, &rebuilt.otherLegs) && haveSameKeys(&q.links.keys, &rebuilt.links.keys) &&
-		haveSameKeys(&q.owing, &rebuilt.owing) && haveSameKeys(&q.heirs, &rebuilt.heirs) && haveSameKeys(&q.obstructed, &rebuilt.obstructed) &&
+		haveSameKeys(&q.transfers, &rebuilt.transfers) && haveSameKeys(&q.owing, &rebuilt.owing) && haveSameKeys(&q.heirs, &rebuilt.heirs) && haveSameKeys(&q.obstructed, &rebuilt.obstructed) &&
 		q.awaited.counts.Len() == rebuilt.awaited.counts.Len() && haveSameKeys(&q.untried, &rebuilt.untried) && q.urgent == rebuilt.urgent && q.days.Len() == rebuilt.days.Len() && q.unagreed.Len() == rebuilt.unagreed.Len(),
 		"the queues differ from those that the open trades make")
 	for t := range x.register.from(0) {

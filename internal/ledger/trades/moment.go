@@ -174,7 +174,7 @@ func (x *Run) Step() bool {
 	switch r.phase {
 	case judging:
 		if !x.judgeNext() {
-			r.phase, r.funded = settlingFunded, inRounds(r.funded)
+			return x.endJudging()
 		}
 	case settlingFunded:
 		if !x.settleNextFunded() {

@@ -19,13 +19,25 @@ const mostOvertaking = 1 << 14
 // Hazards are the first times at which the backlog may do more than settle and end the trades that are open.
 type Hazards struct{ Record, Repayment, CutOff int64 }
 
+// duringReview allows for one that is under way.
+func (x *Run) duringReview(h Hazards) Hazards {
+	if x.register.reviewing != 0 {
+		h.Record, h.Repayment = x.Clock, x.Clock
+	}
+	return h
+}
+
 // Overtake settles funded trades that have fallen due since the parent block's time, while the clock is behind.
 func (x *Run) Overtake(h Hazards) {
 	parent, last := x.ParentTime(), min(x.Time, x.NextChangeOfHours(x.Clock)-1)
-	if r := x.register; r.reviewing != 0 {
-		h.Record, h.Repayment, last = x.Clock, x.Clock, min(last, x.NextChangeOfHours(x.Clock-1)-1)
+	if h = x.duringReview(h); x.register.reviewing != 0 {
+		last = min(last, x.NextChangeOfHours(x.Clock-1)-1)
 	}
-	x.some = x.fallenDue(max(parent+1, x.firstUnjudged().time()), last)
+	first := x.firstUnjudged().time()
+	if x.Clock > parent && x.HasBegunNight() { // None of the time in hand has settled yet.
+		first = x.Clock
+	}
+	x.some = x.fallenDue(max(parent+1, first), last)
 	var funded []*trade
 	for _, t := range x.warmed(&x.some, x.resolveDebits, x.reachDebits) {
 		if x.Now = t.due; x.isFunded(t) && x.staysFunded(t, h) {
@@ -41,6 +53,11 @@ func (x *Run) Overtake(h Hazards) {
 		x.settleFunded(t)
 	}
 	x.Now = x.Time
+}
+
+// HasBegunNight reports whether the clock is judging a due time that many trades await.
+func (x *Run) HasBegunNight() bool {
+	return x.Protocol >= 4 && x.register.phase == judging && x.queues.isNight(x.Clock, x.Limits)
 }
 
 // fallenDue returns each member's share of the trades that await a due time from first to last, in the order of those.

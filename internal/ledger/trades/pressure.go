@@ -200,6 +200,18 @@ const (
 	mostSeenAhead = 1 << 16
 )
 
+// isNight reports whether an eighth of a window of trades await a time.
+func (q *Queues) isNight(time int64, limits *state.Limits) bool {
+	left := limits.Window / 8
+	for key := range q.dated.From(datedKey{uint64(time)}) {
+		if key.time() != time || left == 0 {
+			break
+		}
+		left--
+	}
+	return left == 0
+}
+
 // NextNight returns the first due time soon after some time that an eighth of a window of trades await, or 0.
 func (q *Queues) NextNight(after int64, limits *state.Limits) (night int64) {
 	seen, alike := 0, 0
@@ -226,7 +238,7 @@ func (x *Run) PrepareForNight() {
 	dayStart := x.Calendar.Start(x.Calendar.DateAt(x.Time) + 1)
 	switch {
 	case p.horizon > x.Time: // After an undone block, the next night may be among the due trades.
-	case dayStart <= x.Time+nightsNotice && dayStart != p.night.next.time() && q.NextNight(dayStart-1, x.Limits) == dayStart:
+	case dayStart <= x.Time+nightsNotice && dayStart != p.night.next.time() && q.isNight(dayStart, x.Limits):
 		q.replaceNight(dayStart)
 	case p.night.isOver():
 		q.replaceNight(q.NextNight(x.Time, x.Limits))

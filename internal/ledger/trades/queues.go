@@ -45,6 +45,8 @@ type Queues struct {
 	links    linkIndex
 	awaited  awaited
 	recent   recentIndex
+	// transfers has the immediate ones that await their turn, by sender and number.
+	transfers btree.Set[[2]uint64]
 	// untried has the numbers of the trades that are: see isUntried.
 	untried btree.Set[[1]uint64]
 	// owing has the trades that may owe their bonds' coupons.
@@ -208,6 +210,7 @@ func (q *Queues) replaceInRest(old, next filing, was, is *queueKeys) {
 	q.debts.replace(old.trade, next.trade)
 	q.replaceInPressure(old.trade, next.trade, was.dated, is.dated)
 	rekey(&q.rests, old.restKey(), next.restKey())
+	rekey(&q.transfers, old.transferKey(), next.transferKey())
 	rekey(&q.heirs, old.heirKey(), next.heirKey())
 	for key := range old.obstructedKeys {
 		q.obstructed.Remove(key)

@@ -29,7 +29,7 @@ func (x *Run) bookNext(n *nettingRun) bool {
 		x.endRun()
 	case !x.Budget.Fits(len(n.slices[0]) * (state.TryWork + state.ChangeWork + 2*state.LeafWork)):
 		return false
-	case x.bookSlice(n.slices[0]):
+	case x.bookSlice(n.slices[0], len(n.slices)):
 		n.slices = n.slices[1:]
 	default:
 		x.discardRun(n)
@@ -37,8 +37,9 @@ func (x *Run) bookNext(n *nettingRun) bool {
 	return true
 }
 
-// bookSlice settles all of a slice, or nothing, and reports which.
-func (x *Run) bookSlice(slice []decided) bool {
+// bookSlice settles all of the first of so many slices, or nothing, and reports which.
+func (x *Run) bookSlice(slice []decided, of int) bool {
+	x.Expect(of * len(slice))
 	x.Charge(len(slice) * state.TryWork)
 	for _, s := range slice {
 		x.wanted = append(x.wanted, s.number)
@@ -47,7 +48,7 @@ func (x *Run) bookSlice(slice []decided) bool {
 	if len(trades) < len(slice) {
 		return false
 	}
-	sums := tally{Update: x.Update, figures: newFigureList(2 * len(slice)), lines: make([]line, 0, 2*len(slice))}
+	sums := x.newTally(len(slice))
 	for i, t := range x.warmed(&trades, x.resolveTrade, x.reachTrade) {
 		if t.held != 0 || t.due > x.Now || !x.isLive(t) || slice[i].part != 0 && !t.partial {
 			return false
@@ -76,6 +77,17 @@ type tally struct {
 	lines   []line
 	// isNetted says that the legs could not have moved one by one.
 	isNetted bool
+}
+
+// newTally has room for so many trades. It takes the memory of the block's last.
+func (x *Run) newTally(trades int) *tally {
+	if t := &x.tally; cap(t.lines) < 2*trades {
+		*t = tally{Update: x.Update, figures: newFigureList(3 * trades), lines: make([]line, 0, 3*trades)}
+	} else {
+		t.figures.clear()
+		t.lines, t.isNetted = t.lines[:0], false
+	}
+	return &x.tally
 }
 
 type line struct {

@@ -40,6 +40,8 @@ type Run struct {
 	wanted []uint64
 	room   []trade
 	some   []*trade
+	// tally is memory for a slice's sums.
+	tally tally
 	// cleared counts the dead sides that the block's instructions have ended.
 	cleared int
 	// extraWork is what they have been charged by chargeExtra.
