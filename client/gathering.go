@@ -1,6 +1,7 @@
 package client
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -20,7 +21,7 @@ const largeEnvelope, largeTime = 1024, 50 * time.Millisecond
 // then signs up to four times for each block, or once for each 1,024 instructions if that is more often.
 //
 // Unless the sender has nothing outstanding, the client keeps the instruction for up to two fifths of the gap between blocks, which
-// seldom makes it miss a block, or for up to 2 s while relays are overloaded. The caller must not change the memory that the instruction points to. Any signatures that
+// seldom makes it miss a block, or for as long as relays have no room for the sender's earlier ones. The caller must not change the memory that the instruction points to. Any signatures that
 // it has already, such as a counterparty's, are kept. If a key fails to sign, the answer wraps instruction.ErrCannotSign.
 func SignWith(signers ...instruction.Signer) SubmitOption {
 	return func(o *submitOptions) { o.signers, o.alone = signers, false }
@@ -39,6 +40,15 @@ type gathering struct {
 	platform
 	items   []*item
 	beganAt time.Time
+	// checks counts the times that its callers' contexts have been looked at.
+	checks int
+}
+
+// isGivenUp reports, once in each contextCheck, whether a caller has given up. That is answered as the gathering is sealed.
+func (g *gathering) isGivenUp(now time.Time) bool {
+	checks := g.checks
+	g.checks = int(now.Sub(g.beganAt) / contextCheck)
+	return g.checks > checks && slices.ContainsFunc(g.items, func(it *item) bool { return it.ctx.Err() != nil })
 }
 
 // gatherings are those that still take more.
@@ -54,6 +64,9 @@ func (all gatherings) end(g *gathering) (items []*item) {
 }
 
 func (c *Client) gather(it *item, via route) {
+	if c.heldUp[it.sender] {
+		via = route{}
+	}
 	at := platform{it.sender, via, it.envelope != nil}
 	g := c.gatherings[at]
 	if g == nil {
@@ -62,7 +75,7 @@ func (c *Client) gather(it *item, via route) {
 		c.departAfter(c.gatherTime(at, g.beganAt), g)
 	}
 	g.items = append(g.items, it)
-	if size := len(g.items); size == maxSubmissionItems || size%largeEnvelope == 0 && !c.backlogged && c.now().Sub(g.beganAt) >= largeTime {
+	if size := len(g.items); size == maxSubmissionItems || size%largeEnvelope == 0 && !c.backlogged && !c.heldUp[g.sender] && c.now().Sub(g.beganAt) >= largeTime {
 		delete(c.gatherings, at)
 		c.departAfter(0, g)
 	}
@@ -73,7 +86,7 @@ func (c *Client) gatherTime(at platform, now time.Time) time.Duration {
 		return linger
 	}
 	// A machine that is short of cores saves most by signing less often.
-	return max(c.cadence.untilDeparture(c.lastCall(), now), min(c.slack/2, longestGathering/2))
+	return max(c.cadence.untilDeparture(c.lastCall(), now), min(c.slack/2, time.Second))
 }
 
 // lastCall is how long before a block an envelope must leave, to reach a proposer in the farthest region.
@@ -90,12 +103,12 @@ func (c *Client) lastCall() time.Duration {
 
 func (c *Client) departAfter(wait time.Duration, g *gathering) { c.after(wait, func() { c.depart(g) }) }
 
-// depart seals and sends a gathering. But if it could only wait behind a backlog, it is left to grow, for up to
-// longestGathering. Otherwise instructions that trickle in after a rush would form many small envelopes, which cost the
-// relays more just when they have no time to spare.
+// depart seals and sends a gathering. But while an earlier envelope of its sender's is held up, it is left to grow until it
+// is full. An envelope needs a signature of each counterparty in it, so in small ones a row costs the relays several times
+// as much, just when they have no time to spare.
 func (c *Client) depart(g *gathering) {
 	c.mutex.Lock()
-	isBehindBacklog := c.backlogged && c.now().Sub(g.beganAt) < longestGathering && (!c.senders.isQuiet(g.sender) || c.unsentBy[g.sender])
+	isBehindBacklog := c.heldUp[g.sender] && !g.isGivenUp(c.now())
 	isStalled := c.now().Sub(g.beganAt) < c.cadence.stall(c.now()) && c.senders[g.sender] > 0
 	if c.gatherings[g.platform] == g && (isBehindBacklog || isStalled || c.awaitsItsTurn(g, c.now())) {
 		c.departAfter(reviewInterval, g)
@@ -123,6 +136,22 @@ func (c *Client) depart(g *gathering) {
 	c.deliver(answers)
 }
 
+// findHeldUp notes the senders whose instructions come faster than the network takes them: an envelope has found no room, or is
+// nearly late while blocks are slow. No outage makes one so old, and nor does an attack as a rule.
+func (c *Client) findHeldUp(now time.Time) {
+	c.heldUp = nil
+	isSlow := c.cadence.slowness(now) > 0
+	for _, s := range c.queue {
+		isOld := s.outstanding > 0 && s.disputed == 0 && now.Sub(time.UnixMilli(s.submittedAt)) > overloadedWait
+		if isSlow && isOld || s.foundNoRoom && !s.isReplicated {
+			if c.heldUp == nil {
+				c.heldUp = map[uint64]bool{}
+			}
+			c.heldUp[s.sender] = true
+		}
+	}
+}
+
 // waitsForLastCall reports whether to skip a departure, since blocks are slow and so are the relays' answers. They are
 // then short of cores, and one envelope for each block has the fewest signatures.
 func (c *Client) waitsForLastCall(g *gathering, now time.Time) bool {
@@ -131,11 +160,10 @@ func (c *Client) waitsForLastCall(g *gathering, now time.Time) bool {
 		c.cadence.untilBlock(now.Add(c.lastCall())) < gap*3/4 && 4*count(c.links, func(l *link) bool { return l.lateness(now) >= delayStep }) > len(c.links)
 }
 
-// expectsEnvelope reports whether something that is being gathered will probably go to this relay, which got the last
-// envelope. It is pinged more often meanwhile, because an envelope that is sent to a dead
-// relay may have no time left for a second try.
-func (c *Client) expectsEnvelope(l *link) bool {
-	return len(c.gatherings) > 0 && l == c.home
+// isInUse reports whether a relay has an envelope to replicate, or will probably get one that is about to leave. It is pinged
+// more often meanwhile, because an envelope that is sent to a dead relay may have no time left for a second try.
+func (c *Client) isInUse(l *link) bool {
+	return !l.owedSince.IsZero() || l == c.home && len(c.gatherings) > len(c.heldUp)
 }
 
 // senders counts the instructions in each member's outstanding submissions.

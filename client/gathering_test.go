@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"crypto"
 	"errors"
 	"fmt"
@@ -69,15 +70,17 @@ func TestClosingAnswersWhatIsStillBeingGathered(t *testing.T) {
 	})
 }
 
-func TestAGatheringGrowsBehindItsOwnBacklogButNotForEver(t *testing.T) {
+func TestAGatheringGrowsBehindItsOwnBacklogUntilACallerGivesUp(t *testing.T) {
+	const never = time.Hour
 	for name, test := range map[string]struct {
-		outstanding      int
-		backlogFor, want time.Duration
+		heldUp                   uint64
+		heldFor, givenUpAt, want time.Duration
 	}{
-		"no backlog":       {quietLimit, 0, 40 * time.Millisecond},
-		"a short one":      {quietLimit, time.Second, time.Second},
-		"a long one":       {quietLimit, time.Minute, longestGathering},
-		"another member's": {1, time.Minute, 40 * time.Millisecond},
+		"no backlog":          {1, 0, never, 40 * time.Millisecond},
+		"a short one":         {1, time.Second, never, time.Second},
+		"a long one":          {1, time.Minute, never, time.Minute},
+		"the caller gives up": {1, time.Minute, 3 * time.Second, 2 * contextCheck},
+		"another member's":    {2, time.Minute, never, 40 * time.Millisecond},
 	} {
 		c, began := offlineClient(), time.UnixMilli(1_800_000_000_000)
 		now, next := began, func() {}
@@ -86,13 +89,38 @@ func TestAGatheringGrowsBehindItsOwnBacklogButNotForEver(t *testing.T) {
 			After: func(wait time.Duration, do func()) { next = func() { now = now.Add(wait); do() } },
 		}
 		c.network = c.table.network
-		c.senders.count(1, test.outstanding)
-		must.Succeed(t, c.Submit(t.Context(), &instruction.Instruction{Kind: instruction.Void, By: 1, Ref: "r"}, nil, SignWith(payer)))
+		c.senders.count(1, quietLimit)
+		ctx, giveUp := context.WithCancel(t.Context())
+		must.Succeed(t, c.Submit(ctx, &instruction.Instruction{Kind: instruction.Void, By: 1, Ref: "r"}, func(*receipt.Ending, error) {}, SignWith(payer)))
 		for ; len(c.gatherings) > 0; next() {
-			c.backlogged = now.Sub(began) < test.backlogFor
+			if c.heldUp = map[uint64]bool{test.heldUp: now.Sub(began) < test.heldFor}; now.Sub(began) >= test.givenUpAt {
+				giveUp()
+			}
 		}
-		if took := now.Sub(began); took < test.want || took > test.want+2*reviewInterval {
-			t.Errorf("%s: it gathered for %v, want %v", name, took, test.want)
+		if giveUp(); now.Sub(began) < test.want || now.Sub(began) > test.want+2*reviewInterval {
+			t.Errorf("%s: it gathered for %v, want %v", name, now.Sub(began), test.want)
+		}
+	}
+}
+
+func TestASenderIsHeldUpOnlyByAnEnvelopeWithoutRoomOrOneThatSlowBlocksKeepWaiting(t *testing.T) {
+	for name, test := range map[string]struct {
+		envelope     submission
+		age, decided time.Duration
+		want         bool
+	}{
+		"no room":                {submission{foundNoRoom: true}, 0, decisionTime, true},
+		"room at last":           {submission{foundNoRoom: true, isReplicated: true}, 0, decisionTime, false},
+		"old, in slow blocks":    {submission{}, 8 * time.Second, 3 * time.Second, true},
+		"old, in quick blocks":   {submission{}, time.Minute, decisionTime, false},
+		"young, in slow blocks":  {submission{}, 6 * time.Second, 5 * time.Second, false},
+		"disputed, in slow ones": {submission{disputed: 1}, time.Minute, 5 * time.Second, false},
+	} {
+		c, now, s := offlineClient(), time.Now(), test.envelope
+		s.outstanding, s.submittedAt = 1, now.Add(-test.age).UnixMilli()
+		c.queue, c.cadence.blocks, c.cadence.learnedAt, c.cadence.madeAt = []*submission{&s}, 2, now, now.Add(-test.decided)
+		if c.findHeldUp(now); c.heldUp[s.sender] != test.want {
+			t.Errorf("%s: held up is %t", name, !test.want)
 		}
 	}
 }

@@ -14,9 +14,9 @@ import (
 
 // pressure is what a relay has said of its room.
 type pressure struct {
-	// full is about busy members' submissions.
-	full   bool
-	fullAt time.Time
+	// full is about busy members' submissions. askAt is when the relay, which last said so, wants to be asked again.
+	full  bool
+	askAt time.Time
 	// A relay that refuses any other is left alone for as long as it asks, and then gets one at a time until it takes one.
 	// Copies of what is replicated add nothing to what waits for a block, so it usually takes those all the same.
 	pausedUntil, copiesPausedUntil time.Time
@@ -37,16 +37,16 @@ func (p *pressure) endPause(now time.Time) {
 }
 
 func (p *pressure) hasJustRefused(now time.Time) bool {
-	return p.full && now.Sub(p.fullAt) < maxPause || now.Before(p.pausedUntil)
+	return p.full && now.Sub(p.askAt) < pressureMemory/2 || now.Before(p.pausedUntil)
 }
 
-func (p *pressure) note(full bool, now time.Time) {
+func (p *pressure) note(full bool, afterMs uint32, now time.Time) {
 	if p.full = full; full {
-		p.fullAt = now
+		p.askAt = now.Add(min(max(time.Duration(afterMs)*time.Millisecond, roomInterval), maxPause))
 	}
 }
 
-func (p *pressure) isRecent(now time.Time) bool { return now.Sub(p.fullAt) < pressureMemory }
+func (p *pressure) isRecent(now time.Time) bool { return now.Sub(p.askAt) < pressureMemory }
 
 // isBulk reports whether a submission is a busy member's, and would take room at a relay.
 func (s *submission) isBulk() bool { return !s.express && !s.isReplicated }
@@ -69,10 +69,13 @@ func (s *submission) roomRequest() *v1.RoomRequest {
 // askForRoom asks the relays that were full about the oldest submission that has no copy.
 func (c *Client) askForRoom(now time.Time) {
 	at := slices.IndexFunc(c.queue, func(s *submission) bool { return s.isBulk() && s.isOverdue() })
-	for i := 0; i < len(c.links) && at >= 0; i++ {
-		l := c.links[i]
-		if l.pressure.full && now.Sub(l.pressure.fullAt) > roomInterval+c.cadence.stall(now)/2 && !l.owesRoom() && len(l.unacknowledged) < maxUnacknowledged {
+	for _, l := range c.links {
+		switch {
+		case !l.pressure.full || now.Sub(l.pressure.askAt) <= c.cadence.stall(now)/2 || l.owesRoom() || len(l.unacknowledged) >= maxUnacknowledged:
+		case at >= 0:
 			l.enqueue(nil, outgoing{SettleRequest: &v1.SettleRequest{Room: c.queue[at].roomRequest()}}, now)
+		case len(c.heldUp) > 0: // A large envelope is being gathered, so the relay must be asked first however long that takes.
+			l.pressure.askAt = now
 		}
 	}
 }

@@ -29,7 +29,7 @@ func TestHoweverAClientHasJudgedItsRelaysItGetsItsReceipt(t *testing.T) {
 		}),
 		"every relay seems behind":   func(c *Client, _ *atomic.Bool) { c.final += 1000 },
 		"every relay seems a liar":   eachLink(func(l *link) { l.missedAt, l.node.faults = time.Now().Add(time.Hour), fading{1e9, time.Now()} }),
-		"every relay has said full":  eachLink(func(l *link) { l.pressure = pressure{full: true, fullAt: time.Now()} }),
+		"every relay has said full":  eachLink(func(l *link) { l.pressure = pressure{full: true, askAt: time.Now()} }),
 		"every relay seems full":     eachLink(func(l *link) { l.unreplicated = window }),
 		"its streams show no blocks": func(_ *Client, streamsAreDeaf *atomic.Bool) { streamsAreDeaf.Store(true) },
 		"its tail has run ahead": func(c *Client, _ *atomic.Bool) {

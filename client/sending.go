@@ -57,9 +57,10 @@ func (c *Client) reviewSubmissions(now time.Time) []answer {
 	answers := c.settleWithoutReceipts(now)
 	c.queue = slices.DeleteFunc(c.queue, func(s *submission) bool { return s.outstanding == 0 })
 	c.findMissed(now)
-	c.backlogged, c.unsentBy = false, nil
+	c.backlogged = false
 	c.handOut(true, now)
 	c.handOut(false, now)
+	c.findHeldUp(now)
 	c.askForRoom(now)
 	c.probe(now)
 	return answers
@@ -102,10 +103,7 @@ func (s *submission) isOverdue() bool {
 }
 
 func (c *Client) noteBacklog(unsent *submission, now time.Time) {
-	if c.unsentBy == nil {
-		c.unsentBy = map[uint64]bool{}
-	}
-	if c.backlogged, c.unsentBy[unsent.sender] = true, true; !c.senders.isQuiet(unsent.sender) && slices.ContainsFunc(c.links, func(l *link) bool { return l.serving }) {
+	if c.backlogged, unsent.foundNoRoom = true, true; !c.senders.isQuiet(unsent.sender) && slices.ContainsFunc(c.links, func(l *link) bool { return l.serving }) {
 		c.patience.congestedAt = now
 	}
 }
@@ -167,7 +165,7 @@ func (c *Client) noteMiss(s *submission, now time.Time) {
 	switch s.misses++; {
 	case s.disputed > 0: // Otherwise each liar that keeps its rejection back would cost another block.
 		s.extraCopies = poolSize
-	case !s.express && (s.misses == 1 || c.patience.isCongested(now)): // It is large, and may have come too late to be checked.
+	case !s.express && (s.misses == 1 || c.patience.isCongested(now)), c.heldUp[s.sender]: // It may have come too late to be checked.
 		s.extraCopies = 1
 	default:
 		s.extraCopies = copiesPerMiss

@@ -18,7 +18,7 @@ type submitOptions struct {
 }
 
 // Via sends the instruction first to the n-th of the connected batchers, or of all relays if those are few, wrapping round if there are fewer. So
-// submissions with different n start at different nodes.
+// submissions with different n start at different nodes. It has no effect while the sender has a backlog.
 func Via(n int) SubmitOption {
 	return func(o *submitOptions) { o.route = route{fixed: true, slot: uint(n) % poolSize} }
 }

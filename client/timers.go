@@ -17,9 +17,10 @@ const (
 	cutTime, farthestTrip = 80 * time.Millisecond, 200 * time.Millisecond
 	// longestGap is the most that the client expects between two blocks, unless the configured interval is longer.
 	longestGap = 4 * time.Second
-	// longestGathering bounds how long a gathering keeps growing behind a backlog. It needs a bound because callers'
-	// contexts are not looked at until it is sent.
-	longestGathering = 2 * time.Second
+	// overloadedWait is how old an instruction must be to hold its sender's later ones up.
+	overloadedWait = 7 * time.Second
+	// contextCheck is how often a gathering that waits behind a backlog looks whether a caller has given up.
+	contextCheck = 2 * time.Second
 	// An instruction whose deadline is within nearDeadline shares an envelope only with those whose deadlines are within
 	// deadlineGrain of its own: see class.
 	nearDeadline, deadlineGrain = 10 * time.Second, 100 * time.Millisecond
@@ -73,10 +74,10 @@ const (
 	probeMargin = 3 * time.Second
 	// faultMemory is for about how long a fault counts against a relay. suspicionTime is how long other failures are remembered.
 	faultMemory, suspicionTime = 30 * time.Second, time.Minute
-	// A relay that is full is asked each roomInterval whether it has room, and counts as nearly full for pressureMemory.
+	// A relay that is full is asked at most each roomInterval whether it has room, and counts as nearly full for pressureMemory.
 	roomInterval, pressureMemory = 250 * time.Millisecond, 5 * time.Second
 	// An overloaded relay is left alone for as long as it asks, within these bounds.
-	minPause, maxPause = 50 * time.Millisecond, 2 * time.Second
+	minPause, maxPause = 50 * time.Millisecond, 5 * time.Second
 
 	// pingInterval is the longest that a link goes untested. Pings are needed because a machine that has lost power
 	// closes no socket. minPingInterval is used instead while some relay is later than doubtTime with an

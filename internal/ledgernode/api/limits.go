@@ -24,6 +24,8 @@ const (
 	// overloadPause is how long an overloaded node asks callers to stay away. Several
 	// retries fit in one block interval, so they soon find the room that a block makes.
 	overloadPause = 500 * time.Millisecond
+	// A full node has desks come back appointmentGap apart, and within longestAppointment, which is enough for 200 members.
+	appointmentGap, longestAppointment = 25 * time.Millisecond, 5 * time.Second
 	// catchUpPause is how long a node that is behind asks callers to stay away. Catching up takes longer than an
 	// overload does to pass.
 	catchUpPause = time.Second

@@ -150,6 +150,8 @@ type Server struct {
 	queues   [tasks]*queue
 	toVerify riders[unverified]
 	toPool   riders[func()]
+	// appointments are for the desks that are refused for lack of room.
+	appointments appointments
 }
 
 // New returns a server that is not yet listening.

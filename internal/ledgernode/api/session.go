@@ -158,6 +158,12 @@ func (s *Server) answer(desk *session, request *v1.SettleRequest, hold func(byte
 	if request.Room != nil {
 		acknowledgement.Full = acknowledgement.Retry != nil || !s.hasRoom(desk.ctx, request.Room)
 	}
+	if acknowledgement.Full || acknowledgement.Retry != nil {
+		wait := uint32(s.appointments.book(connectionOf(desk.ctx).party(), s.backend.Now()).Milliseconds())
+		if acknowledgement.AskAfterMs = wait; acknowledgement.Retry != nil {
+			acknowledgement.Retry.AfterMs = max(acknowledgement.Retry.AfterMs, wait)
+		}
+	}
 	return desk.send(&v1.SettleResponse{Event: &v1.SettleResponse_Acknowledgement{Acknowledgement: acknowledgement}})
 }
 

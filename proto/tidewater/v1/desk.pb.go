@@ -1472,7 +1472,9 @@ type Acknowledgement struct {
 	// By index in the submission, as `first_use` in InstructionStatus. The token is that of the stream, while it lasts.
 	FirstUses map[uint32][]byte `protobuf:"bytes,9,rep,name=first_uses,json=firstUses,proto3" json:"first_uses,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Answers `room`: the node would refuse that submission. Ask again in a moment, which costs far less than to send it.
-	Full          bool `protobuf:"varint,10,opt,name=full,proto3" json:"full,omitempty"`
+	Full bool `protobuf:"varint,10,opt,name=full,proto3" json:"full,omitempty"`
+	// With `full` or `retry`: how long to wait before asking for `room` again. It grows with the number of members that are asking.
+	AskAfterMs    uint32 `protobuf:"varint,11,opt,name=ask_after_ms,json=askAfterMs,proto3" json:"ask_after_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1561,6 +1563,13 @@ func (x *Acknowledgement) GetFull() bool {
 		return x.Full
 	}
 	return false
+}
+
+func (x *Acknowledgement) GetAskAfterMs() uint32 {
+	if x != nil {
+		return x.AskAfterMs
+	}
+	return 0
 }
 
 // FinalReceipts holds receipts that share one final block, and so one proof.
@@ -4627,7 +4636,7 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\task_again\x18\x04 \x01(\x04H\x00R\baskAgain\x12,\n" +
 	"\x04tail\x18\x05 \x01(\v2\x16.tidewater.v1.TailPageH\x00R\x04tail\x12\x14\n" +
 	"\x04busy\x18\x06 \x01(\bH\x00R\x04busyB\a\n" +
-	"\x05event\"\x88\x04\n" +
+	"\x05event\"\xaa\x04\n" +
 	"\x0fAcknowledgement\x12\x1e\n" +
 	"\n" +
 	"submission\x18\x01 \x01(\x04R\n" +
@@ -4642,7 +4651,9 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\n" +
 	"first_uses\x18\t \x03(\v2,.tidewater.v1.Acknowledgement.FirstUsesEntryR\tfirstUses\x12\x12\n" +
 	"\x04full\x18\n" +
-	" \x01(\bR\x04full\x1aW\n" +
+	" \x01(\bR\x04full\x12 \n" +
+	"\fask_after_ms\x18\v \x01(\rR\n" +
+	"askAfterMs\x1aW\n" +
 	"\x0fRejectionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12.\n" +
 	"\x05value\x18\x02 \x01(\v2\x18.tidewater.v1.FieldErrorR\x05value:\x028\x01\x1a<\n" +
