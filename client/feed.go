@@ -57,7 +57,9 @@ func (c *Client) Feed(ctx context.Context, signer instruction.Signer, request Fe
 	}
 	ctx, request.Detail = begun(ctx), cmp.Or(request.Detail, receipt.Outcomes)
 	f := &feedReader{FeedRequest: request, sources: sources{client: c}, signer: signer, each: each}
-	if !request.Follow {
+	if request.lastHeight > 0 { // It never needs the head, and so no credible nodes, which take dozens of connections.
+		f.floor = c.floorNow()
+	} else if !request.Follow {
 		if f.floor, err = c.bestFloor(ctx); err != nil {
 			return err
 		}

@@ -12,13 +12,14 @@ func (c *Client) reviewIsolation(now time.Time) error {
 	if c.inTouchAt.IsZero() || slices.ContainsFunc(c.links, func(l *link) bool { return l.working && l.height > 0 }) {
 		c.inTouchAt = now
 	}
-	if now.Sub(c.inTouchAt) < answerTimeout || c.final == 0 {
+	isBanned := func(node *candidate) bool { return !node.wasLeaf && node.redialAt.Sub(now) > suspicionTime }
+	if now.Sub(c.inTouchAt) < answerTimeout || c.final == 0 && !slices.ContainsFunc(c.candidates, isBanned) {
 		return c.reviewDrought(now)
 	}
 	c.inTouchAt = now
 	banned := 0
 	for _, node := range c.candidates {
-		if !node.wasLeaf && node.redialAt.Sub(now) > suspicionTime {
+		if isBanned(node) {
 			node.redialAt = now
 			banned++
 		}

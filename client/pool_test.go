@@ -130,8 +130,16 @@ func TestAClientWarnsIfBlocksComeAndNoReceiptDoes(t *testing.T) {
 }
 
 func TestAClientThatHasBannedEveryRelayWarnsAndTriesThemAgain(t *testing.T) {
+	banEveryRelay(t, 1)
+}
+
+func TestAClientThatHasBannedEveryRelayBeforeItsFirstBlockTriesThemAgainToo(t *testing.T) {
+	banEveryRelay(t, 0)
+}
+
+func banEveryRelay(t *testing.T, final uint64) {
 	c, began := offlineClient(), time.Now()
-	c.final = 1
+	c.final = final
 	c.reviewIsolation(began)
 	for _, l := range c.links {
 		c.noteFailure(l, ErrForged, began)

@@ -69,11 +69,11 @@ func (c *Client) reviewSubmissions(now time.Time) []answer {
 // countCopies works out what each relay has yet to replicate, and since when.
 func (c *Client) countCopies() {
 	for _, l := range c.links {
-		l.unreplicated, l.owedSince = 0, time.Time{}
+		l.unreplicated, l.owedSince, l.holdsCopies = 0, time.Time{}, false
 	}
 	for _, s := range c.queue {
 		for _, held := range s.copies {
-			if !held.replicated && s.outstanding > 0 {
+			if held.link.holdsCopies = held.link.holdsCopies || s.outstanding > 0; !held.replicated && s.outstanding > 0 {
 				held.link.noteUnreplicated(s, held)
 			}
 		}

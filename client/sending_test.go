@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
@@ -438,6 +440,30 @@ func TestWhileBlocksAreFarTooSlowARelayHasAsLongToReplicate(t *testing.T) {
 		c.showBlock(now.Add(-step.decision*time.Second), now)
 		if got := c.replicationTime(now); got < step.least*time.Second || got > step.most*time.Second {
 			t.Errorf("after a block that took %d s it has %v", step.decision, got)
+		}
+	}
+}
+
+func TestWhatARelayHasReplicatedGoesElsewhereOnceItIsUnawareOfAFinalBlock(t *testing.T) {
+	for name, test := range map[string]struct {
+		saidHeight uint64
+		askedAfter time.Duration
+		wantCopies int
+	}{
+		"it is cut off":           {10, 2 * lagMargin, 2},
+		"its ledger is only slow": {0, 2 * lagMargin, 1},
+		"it is just about to say": {12, 2 * lagMargin, 1},
+		"it was asked too soon":   {10, lagMargin / 2, 1},
+	} {
+		c, began := offlineClient(), time.Now()
+		s := c.enqueue(t)
+		c.reviewAndReplicate(s, began)
+		holder, asked := s.copies[0].link, began.Add(test.askedAfter)
+		c.final, holder.height, holder.behindSince, holder.unacknowledged = 12, 10, began, nil
+		holder.ping(asked)
+		must.Get(c.acknowledge(holder, &v1.Acknowledgement{FinalHeight: test.saidHeight}, asked.Add(time.Millisecond)))
+		if c.reviewSubmissions(asked.Add(reviewInterval)); len(s.copies) != test.wantCopies {
+			t.Errorf("%s: it has %d copies", name, len(s.copies))
 		}
 	}
 }
