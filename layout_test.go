@@ -64,6 +64,7 @@ const layers = `
 
 	ledger ledger/ledgertest ledger/naive
 	ledger/amendments ledger/payouts ledger/trades ledger/users
+	ledger/forecast
 	ledger/state
 	ledger/refs
 	ledger/rowlog

@@ -98,6 +98,7 @@ func (s *deskService) calls() []service.Call {
 		read("/v1/status", s.status, "ref"),
 		read("/v1/positions", s.positions),
 		read("/v1/trades", s.trades, "counterparty"),
+		read("/v1/forecast", s.forecast, "days", "account"),
 	}
 }
 
@@ -214,6 +215,20 @@ func (s *deskService) positions(ctx context.Context, x *service.Exchange) error 
 		return err
 	}
 	return x.Answer(positions)
+}
+
+func (s *deskService) forecast(ctx context.Context, x *service.Exchange) error {
+	ctx, cancel := context.WithTimeout(ctx, s.timeout)
+	defer cancel()
+	days, err := strconv.ParseUint(cmp.Or(x.Query.Get("days"), strconv.Itoa(usualForecastDays)), 10, 32)
+	if err != nil {
+		return service.Invalid(errors.New("days: is not a number of days"))
+	}
+	f, err := forecastOf(ctx, s.client, s.signers[0], uint32(days), x.Query.Get("account"))
+	if err != nil {
+		return err
+	}
+	return x.Answer(f)
 }
 
 func (s *deskService) trades(ctx context.Context, x *service.Exchange) error {

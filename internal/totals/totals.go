@@ -29,10 +29,11 @@ func (t Totals) Add(asset string, units uint64) {
 	t[asset].Add(t[asset], new(big.Int).SetUint64(units))
 }
 
-func (t Totals) inDecimals(asset string) string {
+// InDecimals writes minor units of a currency, however many, and with their sign.
+func InDecimals(asset string, units *big.Int) string {
 	decimals := instruction.Decimals(asset)
 	unit := new(big.Int).Exp(big.NewInt(10), big.NewInt(int64(decimals)), nil)
-	return new(big.Rat).SetFrac(t[asset], unit).FloatString(decimals)
+	return new(big.Rat).SetFrac(units, unit).FloatString(decimals)
 }
 
 // String has an indented line for each currency, and then for the bonds.
@@ -41,7 +42,7 @@ func (t Totals) String() string {
 	face := new(big.Int)
 	for _, asset := range slices.Sorted(maps.Keys(t)) {
 		if instruction.CheckCurrency(asset) == nil {
-			cash = append(cash, fmt.Sprintf("  %s %s\n", asset, t.inDecimals(asset)))
+			cash = append(cash, fmt.Sprintf("  %s %s\n", asset, InDecimals(asset, t[asset])))
 		} else {
 			bonds = append(bonds, fmt.Sprintf("  %s %v\n", asset, t[asset]))
 			face.Add(face, t[asset])

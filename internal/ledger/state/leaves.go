@@ -134,6 +134,10 @@ type OpenTrade struct {
 	Cash [2]CashAccount
 	// FromCash and ToCash name those, in a page of a listing from protocol version 4 on.
 	FromCash, ToCash string
+	// For a forecast: NoClaims says that it raises no market claims, and MayNotSettle that the other side, or
+	// something outside the ledger, has yet to come.
+	NoClaims, MayNotSettle bool
+	FirstDue               instruction.Date
 }
 
 // An Origin is the state from which a chain continues another, while its open instructions are being added.

@@ -18,7 +18,15 @@ var errOtherAccounts = errors.New("this key may read only some accounts, and tha
 // listFor makes a page for the calling member. It identifies the caller before it
 // waits its turn, so that a stranger can't hold up members.
 func listFor[Page proto.Message](ctx context.Context, s *Server, list func(member uint64, view ledger.View) (Page, error)) (page Page, err error) {
-	token, release, err := s.callerInTurn(ctx)
+	return listIn(ctx, s, s.listing, list)
+}
+
+func listIn[Page proto.Message](ctx context.Context, s *Server, queue *memberQueue, list func(member uint64, view ledger.View) (Page, error)) (page Page, err error) {
+	token, err := s.caller(ctx)
+	if err != nil {
+		return page, err
+	}
+	release, err := queue.take(ctx, token.Member)
 	if err != nil {
 		return page, err
 	}
@@ -26,6 +34,8 @@ func listFor[Page proto.Message](ctx context.Context, s *Server, list func(membe
 	view, _ := s.viewOf(token)
 	page, err = list(token.Member, view)
 	switch {
+	case ctx.Err() != nil:
+		return page, ctx.Err()
 	case errors.Is(err, ledger.ErrListingExpired):
 		return page, connect.NewError(connect.CodeAborted, err)
 	case errors.Is(err, errOtherAccounts):

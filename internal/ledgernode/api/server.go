@@ -145,6 +145,8 @@ type Server struct {
 	listing *memberQueue
 	// recalling is likewise for the pages of histories and books.
 	recalling *memberQueue
+	// forecasting is for forecasts.
+	forecasting *memberQueue
 	// tailing is for the pages of the newest blocks, which are in memory.
 	tailing  *memberQueue
 	queues   [tasks]*queue
@@ -164,8 +166,8 @@ func New(backend Backend) *Server {
 		waiting: waitingList{watches: newWatchIndex(), sessions: map[*session]bool{}, followers: newFollowers()},
 		streams: newLimiter(maxStreams), calls: newLimiter(maxCalls), bytes: newByteLimiter(),
 		awaited: waitingRoom{byAddress: map[netip.Prefix]int{}}, listing: newMemberQueue(), recalling: newMemberQueue(), tailing: newMemberQueue(),
-		queues: newQueues(),
-		feeds:  feeds{all: newFeedShare(feedRate), admitting: newLimiter(maxAdmitting), byMember: map[uint64]*feedShare{}, reading: semaphore.NewWeighted(1)},
+		queues: newQueues(), forecasting: newMemberQueue(),
+		feeds: feeds{all: newFeedShare(feedRate), admitting: newLimiter(maxAdmitting), byMember: map[uint64]*feedShare{}, reading: semaphore.NewWeighted(1)},
 	}
 }
 

@@ -126,6 +126,11 @@ func (r *Replica) ListPositions(listing ledger.Listing) (ledger.Page[ledger.Hold
 	return r.view.Load().ledger.ListPositions(listing)
 }
 
+// Forecast returns one page of a member's cash on the coming days.
+func (r *Replica) Forecast(listing ledger.Listing, days int, failure func() error) (ledger.Forecast, error) {
+	return r.view.Load().ledger.Forecast(listing, days, failure)
+}
+
 // ListOpenTrades returns one page of a member's open trades, oldest first.
 func (r *Replica) ListOpenTrades(listing ledger.Listing) (ledger.Page[ledger.OpenTrade], error) {
 	return r.view.Load().ledger.ListOpenTrades(listing)

@@ -4542,7 +4542,7 @@ var File_tidewater_v1_desk_proto protoreflect.FileDescriptor
 
 const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\n" +
-	"\x17tidewater/v1/desk.proto\x12\ftidewater.v1\x1a\x1dtidewater/v1/governance.proto\x1a\x1atidewater/v1/history.proto\x1a\x1btidewater/v1/register.proto\"\x95\x01\n" +
+	"\x17tidewater/v1/desk.proto\x12\ftidewater.v1\x1a\x1btidewater/v1/forecast.proto\x1a\x1dtidewater/v1/governance.proto\x1a\x1atidewater/v1/history.proto\x1a\x1btidewater/v1/register.proto\"\x95\x01\n" +
 	"\x05Block\x12)\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x13.tidewater.v1.StageR\x05stage\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x1c\n" +
@@ -4967,7 +4967,7 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\x10CLEARANCE_BARRED\x10\x01\x12\x16\n" +
 	"\x12CLEARANCE_ON_TRIAL\x10\x02\x12\x16\n" +
 	"\x12CLEARANCE_APPROVED\x10\x03\x12\x16\n" +
-	"\x12CLEARANCE_UNLISTED\x10\x042\xe6\r\n" +
+	"\x12CLEARANCE_UNLISTED\x10\x042\xba\x0e\n" +
 	"\vDeskService\x12C\n" +
 	"\x06Submit\x12\x1b.tidewater.v1.SubmitRequest\x1a\x1c.tidewater.v1.SubmitResponse\x12G\n" +
 	"\x06Settle\x12\x1b.tidewater.v1.SettleRequest\x1a\x1c.tidewater.v1.SettleResponse(\x010\x01\x12L\n" +
@@ -4977,7 +4977,8 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\x04Feed\x12\x19.tidewater.v1.FeedRequest\x1a\x1a.tidewater.v1.FeedResponse0\x01\x12I\n" +
 	"\bGetBooks\x12\x1d.tidewater.v1.GetBooksRequest\x1a\x1e.tidewater.v1.GetBooksResponse\x12Z\n" +
 	"\rWatchOutcomes\x12\".tidewater.v1.WatchOutcomesRequest\x1a#.tidewater.v1.WatchOutcomesResponse0\x01\x12X\n" +
-	"\rListPositions\x12\".tidewater.v1.ListPositionsRequest\x1a#.tidewater.v1.ListPositionsResponse\x12U\n" +
+	"\rListPositions\x12\".tidewater.v1.ListPositionsRequest\x1a#.tidewater.v1.ListPositionsResponse\x12R\n" +
+	"\vGetForecast\x12 .tidewater.v1.GetForecastRequest\x1a!.tidewater.v1.GetForecastResponse\x12U\n" +
 	"\fGetStatement\x12!.tidewater.v1.GetStatementRequest\x1a\".tidewater.v1.GetStatementResponse\x12[\n" +
 	"\x0eListOpenTrades\x12#.tidewater.v1.ListOpenTradesRequest\x1a$.tidewater.v1.ListOpenTradesResponse\x12L\n" +
 	"\tListUsers\x12\x1e.tidewater.v1.ListUsersRequest\x1a\x1f.tidewater.v1.ListUsersResponse\x12O\n" +
@@ -5079,16 +5080,18 @@ var file_tidewater_v1_desk_proto_goTypes = []any{
 	nil,                              // 67: tidewater.v1.OpenTrade.FieldsEntry
 	(*FeedRequest)(nil),              // 68: tidewater.v1.FeedRequest
 	(*GetBooksRequest)(nil),          // 69: tidewater.v1.GetBooksRequest
-	(*ListAssetsRequest)(nil),        // 70: tidewater.v1.ListAssetsRequest
-	(*ListMembersRequest)(nil),       // 71: tidewater.v1.ListMembersRequest
-	(*ListHolidaysRequest)(nil),      // 72: tidewater.v1.ListHolidaysRequest
-	(*GetGovernanceRequest)(nil),     // 73: tidewater.v1.GetGovernanceRequest
-	(*FeedResponse)(nil),             // 74: tidewater.v1.FeedResponse
-	(*GetBooksResponse)(nil),         // 75: tidewater.v1.GetBooksResponse
-	(*ListAssetsResponse)(nil),       // 76: tidewater.v1.ListAssetsResponse
-	(*ListMembersResponse)(nil),      // 77: tidewater.v1.ListMembersResponse
-	(*ListHolidaysResponse)(nil),     // 78: tidewater.v1.ListHolidaysResponse
-	(*GetGovernanceResponse)(nil),    // 79: tidewater.v1.GetGovernanceResponse
+	(*GetForecastRequest)(nil),       // 70: tidewater.v1.GetForecastRequest
+	(*ListAssetsRequest)(nil),        // 71: tidewater.v1.ListAssetsRequest
+	(*ListMembersRequest)(nil),       // 72: tidewater.v1.ListMembersRequest
+	(*ListHolidaysRequest)(nil),      // 73: tidewater.v1.ListHolidaysRequest
+	(*GetGovernanceRequest)(nil),     // 74: tidewater.v1.GetGovernanceRequest
+	(*FeedResponse)(nil),             // 75: tidewater.v1.FeedResponse
+	(*GetBooksResponse)(nil),         // 76: tidewater.v1.GetBooksResponse
+	(*GetForecastResponse)(nil),      // 77: tidewater.v1.GetForecastResponse
+	(*ListAssetsResponse)(nil),       // 78: tidewater.v1.ListAssetsResponse
+	(*ListMembersResponse)(nil),      // 79: tidewater.v1.ListMembersResponse
+	(*ListHolidaysResponse)(nil),     // 80: tidewater.v1.ListHolidaysResponse
+	(*GetGovernanceResponse)(nil),    // 81: tidewater.v1.GetGovernanceResponse
 }
 var file_tidewater_v1_desk_proto_depIdxs = []int32{
 	0,  // 0: tidewater.v1.Block.stage:type_name -> tidewater.v1.Stage
@@ -5150,41 +5153,43 @@ var file_tidewater_v1_desk_proto_depIdxs = []int32{
 	69, // 56: tidewater.v1.DeskService.GetBooks:input_type -> tidewater.v1.GetBooksRequest
 	27, // 57: tidewater.v1.DeskService.WatchOutcomes:input_type -> tidewater.v1.WatchOutcomesRequest
 	30, // 58: tidewater.v1.DeskService.ListPositions:input_type -> tidewater.v1.ListPositionsRequest
-	32, // 59: tidewater.v1.DeskService.GetStatement:input_type -> tidewater.v1.GetStatementRequest
-	38, // 60: tidewater.v1.DeskService.ListOpenTrades:input_type -> tidewater.v1.ListOpenTradesRequest
-	35, // 61: tidewater.v1.DeskService.ListUsers:input_type -> tidewater.v1.ListUsersRequest
-	70, // 62: tidewater.v1.DeskService.ListAssets:input_type -> tidewater.v1.ListAssetsRequest
-	71, // 63: tidewater.v1.DeskService.ListMembers:input_type -> tidewater.v1.ListMembersRequest
-	72, // 64: tidewater.v1.DeskService.ListHolidays:input_type -> tidewater.v1.ListHolidaysRequest
-	41, // 65: tidewater.v1.DeskService.ListBlocks:input_type -> tidewater.v1.ListBlocksRequest
-	44, // 66: tidewater.v1.DeskService.ListHandovers:input_type -> tidewater.v1.ListHandoversRequest
-	47, // 67: tidewater.v1.DeskService.WatchBlocks:input_type -> tidewater.v1.WatchBlocksRequest
-	49, // 68: tidewater.v1.DeskService.GetNetwork:input_type -> tidewater.v1.GetNetworkRequest
-	56, // 69: tidewater.v1.DeskService.ListEvidence:input_type -> tidewater.v1.ListEvidenceRequest
-	73, // 70: tidewater.v1.DeskService.GetGovernance:input_type -> tidewater.v1.GetGovernanceRequest
-	10, // 71: tidewater.v1.DeskService.Submit:output_type -> tidewater.v1.SubmitResponse
-	16, // 72: tidewater.v1.DeskService.Settle:output_type -> tidewater.v1.SettleResponse
-	22, // 73: tidewater.v1.DeskService.GetStatus:output_type -> tidewater.v1.GetStatusResponse
-	24, // 74: tidewater.v1.DeskService.GetAuthorisation:output_type -> tidewater.v1.GetAuthorisationResponse
-	26, // 75: tidewater.v1.DeskService.GetAdmission:output_type -> tidewater.v1.GetAdmissionResponse
-	74, // 76: tidewater.v1.DeskService.Feed:output_type -> tidewater.v1.FeedResponse
-	75, // 77: tidewater.v1.DeskService.GetBooks:output_type -> tidewater.v1.GetBooksResponse
-	28, // 78: tidewater.v1.DeskService.WatchOutcomes:output_type -> tidewater.v1.WatchOutcomesResponse
-	31, // 79: tidewater.v1.DeskService.ListPositions:output_type -> tidewater.v1.ListPositionsResponse
-	33, // 80: tidewater.v1.DeskService.GetStatement:output_type -> tidewater.v1.GetStatementResponse
-	39, // 81: tidewater.v1.DeskService.ListOpenTrades:output_type -> tidewater.v1.ListOpenTradesResponse
-	36, // 82: tidewater.v1.DeskService.ListUsers:output_type -> tidewater.v1.ListUsersResponse
-	76, // 83: tidewater.v1.DeskService.ListAssets:output_type -> tidewater.v1.ListAssetsResponse
-	77, // 84: tidewater.v1.DeskService.ListMembers:output_type -> tidewater.v1.ListMembersResponse
-	78, // 85: tidewater.v1.DeskService.ListHolidays:output_type -> tidewater.v1.ListHolidaysResponse
-	42, // 86: tidewater.v1.DeskService.ListBlocks:output_type -> tidewater.v1.ListBlocksResponse
-	45, // 87: tidewater.v1.DeskService.ListHandovers:output_type -> tidewater.v1.ListHandoversResponse
-	48, // 88: tidewater.v1.DeskService.WatchBlocks:output_type -> tidewater.v1.WatchBlocksResponse
-	50, // 89: tidewater.v1.DeskService.GetNetwork:output_type -> tidewater.v1.GetNetworkResponse
-	57, // 90: tidewater.v1.DeskService.ListEvidence:output_type -> tidewater.v1.ListEvidenceResponse
-	79, // 91: tidewater.v1.DeskService.GetGovernance:output_type -> tidewater.v1.GetGovernanceResponse
-	71, // [71:92] is the sub-list for method output_type
-	50, // [50:71] is the sub-list for method input_type
+	70, // 59: tidewater.v1.DeskService.GetForecast:input_type -> tidewater.v1.GetForecastRequest
+	32, // 60: tidewater.v1.DeskService.GetStatement:input_type -> tidewater.v1.GetStatementRequest
+	38, // 61: tidewater.v1.DeskService.ListOpenTrades:input_type -> tidewater.v1.ListOpenTradesRequest
+	35, // 62: tidewater.v1.DeskService.ListUsers:input_type -> tidewater.v1.ListUsersRequest
+	71, // 63: tidewater.v1.DeskService.ListAssets:input_type -> tidewater.v1.ListAssetsRequest
+	72, // 64: tidewater.v1.DeskService.ListMembers:input_type -> tidewater.v1.ListMembersRequest
+	73, // 65: tidewater.v1.DeskService.ListHolidays:input_type -> tidewater.v1.ListHolidaysRequest
+	41, // 66: tidewater.v1.DeskService.ListBlocks:input_type -> tidewater.v1.ListBlocksRequest
+	44, // 67: tidewater.v1.DeskService.ListHandovers:input_type -> tidewater.v1.ListHandoversRequest
+	47, // 68: tidewater.v1.DeskService.WatchBlocks:input_type -> tidewater.v1.WatchBlocksRequest
+	49, // 69: tidewater.v1.DeskService.GetNetwork:input_type -> tidewater.v1.GetNetworkRequest
+	56, // 70: tidewater.v1.DeskService.ListEvidence:input_type -> tidewater.v1.ListEvidenceRequest
+	74, // 71: tidewater.v1.DeskService.GetGovernance:input_type -> tidewater.v1.GetGovernanceRequest
+	10, // 72: tidewater.v1.DeskService.Submit:output_type -> tidewater.v1.SubmitResponse
+	16, // 73: tidewater.v1.DeskService.Settle:output_type -> tidewater.v1.SettleResponse
+	22, // 74: tidewater.v1.DeskService.GetStatus:output_type -> tidewater.v1.GetStatusResponse
+	24, // 75: tidewater.v1.DeskService.GetAuthorisation:output_type -> tidewater.v1.GetAuthorisationResponse
+	26, // 76: tidewater.v1.DeskService.GetAdmission:output_type -> tidewater.v1.GetAdmissionResponse
+	75, // 77: tidewater.v1.DeskService.Feed:output_type -> tidewater.v1.FeedResponse
+	76, // 78: tidewater.v1.DeskService.GetBooks:output_type -> tidewater.v1.GetBooksResponse
+	28, // 79: tidewater.v1.DeskService.WatchOutcomes:output_type -> tidewater.v1.WatchOutcomesResponse
+	31, // 80: tidewater.v1.DeskService.ListPositions:output_type -> tidewater.v1.ListPositionsResponse
+	77, // 81: tidewater.v1.DeskService.GetForecast:output_type -> tidewater.v1.GetForecastResponse
+	33, // 82: tidewater.v1.DeskService.GetStatement:output_type -> tidewater.v1.GetStatementResponse
+	39, // 83: tidewater.v1.DeskService.ListOpenTrades:output_type -> tidewater.v1.ListOpenTradesResponse
+	36, // 84: tidewater.v1.DeskService.ListUsers:output_type -> tidewater.v1.ListUsersResponse
+	78, // 85: tidewater.v1.DeskService.ListAssets:output_type -> tidewater.v1.ListAssetsResponse
+	79, // 86: tidewater.v1.DeskService.ListMembers:output_type -> tidewater.v1.ListMembersResponse
+	80, // 87: tidewater.v1.DeskService.ListHolidays:output_type -> tidewater.v1.ListHolidaysResponse
+	42, // 88: tidewater.v1.DeskService.ListBlocks:output_type -> tidewater.v1.ListBlocksResponse
+	45, // 89: tidewater.v1.DeskService.ListHandovers:output_type -> tidewater.v1.ListHandoversResponse
+	48, // 90: tidewater.v1.DeskService.WatchBlocks:output_type -> tidewater.v1.WatchBlocksResponse
+	50, // 91: tidewater.v1.DeskService.GetNetwork:output_type -> tidewater.v1.GetNetworkResponse
+	57, // 92: tidewater.v1.DeskService.ListEvidence:output_type -> tidewater.v1.ListEvidenceResponse
+	81, // 93: tidewater.v1.DeskService.GetGovernance:output_type -> tidewater.v1.GetGovernanceResponse
+	72, // [72:94] is the sub-list for method output_type
+	50, // [50:72] is the sub-list for method input_type
 	50, // [50:50] is the sub-list for extension type_name
 	50, // [50:50] is the sub-list for extension extendee
 	0,  // [0:50] is the sub-list for field type_name
@@ -5195,6 +5200,7 @@ func file_tidewater_v1_desk_proto_init() {
 	if File_tidewater_v1_desk_proto != nil {
 		return
 	}
+	file_tidewater_v1_forecast_proto_init()
 	file_tidewater_v1_governance_proto_init()
 	file_tidewater_v1_history_proto_init()
 	file_tidewater_v1_register_proto_init()

@@ -171,11 +171,15 @@ test("the console", { timeout: 600_000 }, async (t) => {
     while (!(await page.innerText("#page .banner")).includes("repo opened")) await find().then(() => page.waitForResponse("**/GetStatus", { timeout: 500 }).catch(() => t.signal.throwIfAborted()));
     as(4, "pledge --ref P-1 --from 4/1 --taker 1 --isin XS0000000017 --quantity 10");
     as(1, "take --ref P-2 --from 4/1 --to 1/1 --isin XS0000000017 --quantity 10 --hold --no-wait");
+    as(1, "coupon --ref C-9 --from 1/1 --isin XS0000000017 --currency USD --amount 0.01 --per 1000 --record-date 2099-01-06 --no-wait");
+    as(1, "pay --ref P-4 --from 1/1 --to 4/1 --currency USD --amount 99000000.00 --wait-if-short --no-wait");
     as(1, "void --ref P-3"); // By then the console's node has the block before.
     await page.click("header >> text=Desk");
     await shows(page, ".listing tr", /^901DELIVERfrom .+ \(4\), account 1to your account 1.*99.55 USDdue 2099-01-05never lapsesClosing leg/);
     await shows(page, ".listing tr", /^P-2.*held by you$/);
     await shows(page, "#page .card", /^Pledged to you.*\(4\).*XS000000001710/);
+    await shows(page, "#page .card", /^Cash forecast.*1USD.*-8[89],[\d,.]+8[89],/);
+    await shows(page, "#page .card", /^Announced payouts.*XS0000000017COUPON0.01 USD for every 1,0002099-01-062099-01-07awaiting date/);
   });
 
   const [client, seller, buyer] = [devnet.client(), devnet.signer(3), devnet.signer(4)];

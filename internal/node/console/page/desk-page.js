@@ -69,6 +69,28 @@ async function pledged(network) {
   return listing.rows.length ? [listingCard("Pledged to you", listing, ["Owner", "Account", "Asset", "#Quantity"], toRow, "tidewater positions --pledged")] : [];
 }
 
+/** forecast gives no cards if nothing is due, or the key may read only some accounts. */
+async function forecast(network) {
+  const page = await call("GetForecast", token, { days: 5 }).catch((error) => (error instanceof NoAnswer ? {} : undefined));
+  if (!page) return [];
+  if (!page.today) return [card("Cash forecast", html("p", {}, "This node has given none in time. Ask ", html("code", {}, "tidewater forecast"), "."))];
+  const listing = (rows) => ({ rows, height: page.height, timeMs: page.finalTimeMs });
+  const cash = (units, currency) => (units < 0 ? `-${amount(network, -BigInt(units), currency)}` : amount(network, units, currency));
+  const toDay = (day) => {
+    const net = (kind) => BigInt(day[`${kind}In`]) - BigInt(day[`${kind}Out`]);
+    const figures = [day.opening, net("trades"), net("payouts"), day.swept, day.closing].map((units) => cash(units, day.currency));
+    const shortfall = day.shortfall > 0 ? html("strong", { class: "problem" }, cash(day.shortfall, day.currency)) : "none";
+    return [day.account, day.currency, day.date, ...figures, shortfall, cash(net("pending"), day.currency)];
+  };
+  const toPayout = (p) => [p.isin, p.kind, `${cash(p.amount, p.currency)} ${p.currency} for every ${count(BigInt(p.per))}`, p.recordDate || "at once", p.paymentDate, p.step,
+    count(BigInt(p.yourQuantity)), cash(p.yourAmount, p.currency)];
+  return [
+    page.days?.length && listingCard("Cash forecast, for today and five business days", listing(page.days),
+      ["Account", "Currency", "Date", "#Opening", "#Trades", "#Payouts", "#Swept", "#Closing", "#Shortfall", "#Pending"], toDay, "tidewater forecast"),
+    page.payouts?.length && listingCard("Announced payouts", listing(page.payouts), ["Bond", "Kind", "Rate", "Record date", "Payment date", "Step", "#Your quantity", "#You get"], toPayout, "tidewater payouts"),
+  ].filter(Boolean);
+}
+
 /** whyOpen says in words what a trade waits for, and from whom. */
 function whyOpen({ step, fields, closing, heldBy, cancellationRequestedBy }, me) {
   const who = (member) => (member === me ? "you" : firm(member));
@@ -221,7 +243,7 @@ export async function deskPage(view, account) {
     const refusal = (error) => card("Positions", html("p", { class: "problem" }, sentence(ifRefusal(error).message)));
     const cards = [openTrades(view, me, trades), await positions(network, me, account).catch(refusal)];
     if (account) cards.reverse(); // What was asked for comes first.
-    cards.push(...(await pledged(network)));
+    cards.push(...(await pledged(network)), ...(await forecast(network)));
     const close = Object.assign(html("button", {}, "Close"), { onclick: () => openWith("") });
     return [
       html("h2", {}, firm(me).replace(/^member /, "Member "), html("nav", {}, findRef(""), form({ id: "account", placeholder: "One account’s positions", value: account }, "Refresh", showAgain), close)),

@@ -60,6 +60,8 @@ const (
 	// DeskServiceListPositionsProcedure is the fully-qualified name of the DeskService's ListPositions
 	// RPC.
 	DeskServiceListPositionsProcedure = "/tidewater.v1.DeskService/ListPositions"
+	// DeskServiceGetForecastProcedure is the fully-qualified name of the DeskService's GetForecast RPC.
+	DeskServiceGetForecastProcedure = "/tidewater.v1.DeskService/GetForecast"
 	// DeskServiceGetStatementProcedure is the fully-qualified name of the DeskService's GetStatement
 	// RPC.
 	DeskServiceGetStatementProcedure = "/tidewater.v1.DeskService/GetStatement"
@@ -120,6 +122,8 @@ type DeskServiceClient interface {
 	WatchOutcomes(context.Context, *v1.WatchOutcomesRequest) (*connect.ServerStreamForClient[v1.WatchOutcomesResponse], error)
 	// ListPositions lists the member's final positions. Private.
 	ListPositions(context.Context, *v1.ListPositionsRequest) (*v1.ListPositionsResponse, error)
+	// GetForecast gives the member's cash on the coming days, and the announced payouts of its bonds. Private.
+	GetForecast(context.Context, *v1.GetForecastRequest) (*v1.GetForecastResponse, error)
 	// GetStatement gives the member's positions at a checkpoint, with the proof that they
 	// are true and complete. Private.
 	GetStatement(context.Context, *v1.GetStatementRequest) (*v1.GetStatementResponse, error)
@@ -215,6 +219,12 @@ func NewDeskServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(deskServiceMethods.ByName("ListPositions")),
 			connect.WithClientOptions(opts...),
 		),
+		getForecast: connect.NewClient[v1.GetForecastRequest, v1.GetForecastResponse](
+			httpClient,
+			baseURL+DeskServiceGetForecastProcedure,
+			connect.WithSchema(deskServiceMethods.ByName("GetForecast")),
+			connect.WithClientOptions(opts...),
+		),
 		getStatement: connect.NewClient[v1.GetStatementRequest, v1.GetStatementResponse](
 			httpClient,
 			baseURL+DeskServiceGetStatementProcedure,
@@ -301,6 +311,7 @@ type deskServiceClient struct {
 	getBooks         *connect.Client[v1.GetBooksRequest, v1.GetBooksResponse]
 	watchOutcomes    *connect.Client[v1.WatchOutcomesRequest, v1.WatchOutcomesResponse]
 	listPositions    *connect.Client[v1.ListPositionsRequest, v1.ListPositionsResponse]
+	getForecast      *connect.Client[v1.GetForecastRequest, v1.GetForecastResponse]
 	getStatement     *connect.Client[v1.GetStatementRequest, v1.GetStatementResponse]
 	listOpenTrades   *connect.Client[v1.ListOpenTradesRequest, v1.ListOpenTradesResponse]
 	listUsers        *connect.Client[v1.ListUsersRequest, v1.ListUsersResponse]
@@ -378,6 +389,15 @@ func (c *deskServiceClient) WatchOutcomes(ctx context.Context, req *v1.WatchOutc
 // ListPositions calls tidewater.v1.DeskService.ListPositions.
 func (c *deskServiceClient) ListPositions(ctx context.Context, req *v1.ListPositionsRequest) (*v1.ListPositionsResponse, error) {
 	response, err := c.listPositions.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetForecast calls tidewater.v1.DeskService.GetForecast.
+func (c *deskServiceClient) GetForecast(ctx context.Context, req *v1.GetForecastRequest) (*v1.GetForecastResponse, error) {
+	response, err := c.getForecast.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -516,6 +536,8 @@ type DeskServiceHandler interface {
 	WatchOutcomes(context.Context, *v1.WatchOutcomesRequest, *connect.ServerStream[v1.WatchOutcomesResponse]) error
 	// ListPositions lists the member's final positions. Private.
 	ListPositions(context.Context, *v1.ListPositionsRequest) (*v1.ListPositionsResponse, error)
+	// GetForecast gives the member's cash on the coming days, and the announced payouts of its bonds. Private.
+	GetForecast(context.Context, *v1.GetForecastRequest) (*v1.GetForecastResponse, error)
 	// GetStatement gives the member's positions at a checkpoint, with the proof that they
 	// are true and complete. Private.
 	GetStatement(context.Context, *v1.GetStatementRequest) (*v1.GetStatementResponse, error)
@@ -605,6 +627,12 @@ func NewDeskServiceHandler(svc DeskServiceHandler, opts ...connect.HandlerOption
 		DeskServiceListPositionsProcedure,
 		svc.ListPositions,
 		connect.WithSchema(deskServiceMethods.ByName("ListPositions")),
+		connect.WithHandlerOptions(opts...),
+	)
+	deskServiceGetForecastHandler := connect.NewUnaryHandlerSimple(
+		DeskServiceGetForecastProcedure,
+		svc.GetForecast,
+		connect.WithSchema(deskServiceMethods.ByName("GetForecast")),
 		connect.WithHandlerOptions(opts...),
 	)
 	deskServiceGetStatementHandler := connect.NewUnaryHandlerSimple(
@@ -699,6 +727,8 @@ func NewDeskServiceHandler(svc DeskServiceHandler, opts ...connect.HandlerOption
 			deskServiceWatchOutcomesHandler.ServeHTTP(w, r)
 		case DeskServiceListPositionsProcedure:
 			deskServiceListPositionsHandler.ServeHTTP(w, r)
+		case DeskServiceGetForecastProcedure:
+			deskServiceGetForecastHandler.ServeHTTP(w, r)
 		case DeskServiceGetStatementProcedure:
 			deskServiceGetStatementHandler.ServeHTTP(w, r)
 		case DeskServiceListOpenTradesProcedure:
@@ -766,6 +796,10 @@ func (UnimplementedDeskServiceHandler) WatchOutcomes(context.Context, *v1.WatchO
 
 func (UnimplementedDeskServiceHandler) ListPositions(context.Context, *v1.ListPositionsRequest) (*v1.ListPositionsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidewater.v1.DeskService.ListPositions is not implemented"))
+}
+
+func (UnimplementedDeskServiceHandler) GetForecast(context.Context, *v1.GetForecastRequest) (*v1.GetForecastResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidewater.v1.DeskService.GetForecast is not implemented"))
 }
 
 func (UnimplementedDeskServiceHandler) GetStatement(context.Context, *v1.GetStatementRequest) (*v1.GetStatementResponse, error) {
