@@ -1,6 +1,6 @@
 # Needs Go and a C compiler; Go fetches everything else.
 
-.PHONY: build promises faults fuzz mutants demo check test test-quick test-nodes test-computing test-plain test-race test-promises test-typescript test-console test-desks lint lint-go lint-scripts generate model release cometbft
+.PHONY: build promises faults fuzz mutants demo demo-outside check test test-quick test-nodes test-computing test-plain test-race test-promises test-typescript test-console test-desks lint lint-go lint-scripts generate model release cometbft
 
 build:
 	go build -o bin/ ./cmd/...
@@ -8,6 +8,10 @@ build:
 demo:
 	go build -o bin/tidewater ./cmd/tidewater
 	@scripts/demo.sh bin/tidewater
+
+demo-outside:
+	go build -o bin/tidewater ./cmd/tidewater
+	@scripts/demo-outside.sh bin/tidewater
 
 # Some tests need files that are not ours to publish. By default they are looked for beside the repository.
 export TIDEWATER_ISO20022_SCHEMAS ?= $(realpath ../shared/iso20022)

@@ -40,7 +40,7 @@ func CheckAnyAccountID(id string) error { return checkAnyAccountID("account", id
 
 func checkAnyAccountID(field, id string) error {
 	if len(id) > MaxAccountIDLength {
-		if _, _, isPledge := (Account{ID: id}).Pledge(); isPledge {
+		if _, isSetAside := (Account{ID: id}).Source(); isSetAside {
 			return nil
 		}
 	}

@@ -122,6 +122,10 @@ type Instruction struct {
 	// Change is a Modify's.
 	Change Change
 
+	// Lock is nil unless the trade is paid outside the ledger, and Secret is an Unlock's. They need protocol version 4.
+	Lock   *Lock
+	Secret *Secret
+
 	// Unsolicited lets other members deliver to the opened account bonds that its member has not signed for.
 	// That saves the member a signature for each delivery, which we have not measured. It is off by default, because
 	// anyone can then put dust into the account. Turn it on for an account that is to take plain transfers from other
@@ -207,6 +211,7 @@ func (in *Instruction) Concerns(member uint64) bool {
 		in.Kind.HasFrom() && in.From.Member == member ||
 		in.Kind.HasTo() && in.To.Member == member ||
 		in.Kind.HasSubject() && in.Subject == member ||
+		in.Lock != nil && in.Lock.Agent == member ||
 		in.cosignerRefOf(member) != ""
 }
 
@@ -298,6 +303,9 @@ var kinds = [...]struct {
 	Sweep:         {"SWEEP", hasFrom | hasTo | hasCash},
 	Total:         {"TOTAL", hasBy | hasAsset},
 	Claim:         {"CLAIM", hasFrom | hasTo | hasSecurities | hasCash | hasTarget | hasRecord},
+
+	StartPayment: {"START_PAYMENT", hasBy | hasTarget},
+	Unlock:       {"UNLOCK", hasBy | hasTarget | hasSecret},
 
 	Open:      {"OPEN", hasTo | hasUnsolicited},
 	Pay:       {"PAY", hasFrom | hasTo | hasCash},

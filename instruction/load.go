@@ -20,7 +20,7 @@ func ExecutionCost(body []byte) int {
 	case Cancel, Hold, Release, Modify, Void, Open:
 		return tradingCost
 	}
-	if kindIn(body[0]).IsTrade() {
+	if kindIn(body[0]).IsTrade() && !announcesLock(body[0]) { // Builds without locks count one as rare.
 		return tradingCost
 	}
 	return rareCost

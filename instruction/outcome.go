@@ -131,6 +131,12 @@ var outcomeNames = [...]string{
 	Standing:        "standing",
 	Swept:           "swept",
 
+	Locked:      "locked",
+	BeingPaid:   "being paid",
+	Returned:    "returned to the seller",
+	WrongSecret: "wrong secret",
+	IsLocked:    "the bonds are locked",
+
 	Unmatched:             "unmatched",
 	AwaitingDate:          "awaiting date",
 	OnHold:                "on hold",

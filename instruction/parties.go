@@ -9,10 +9,10 @@ import (
 // ParseParties reads just enough of a valid body for Kind, Ref, Subject, Sender and Concerns, which is several times as
 // fast as ParseBody. Other fields keep whatever they held. The strings point into body.
 func (in *Instruction) ParseParties(body []byte) {
-	if in.readParties(wire.NewReader(body)); in.Kind.fields()&(hasSubject|byOperators) != 0 {
+	if first := in.readParties(wire.NewReader(body)); in.Kind.fields()&(hasSubject|byOperators) != 0 || announcesLock(first) {
 		in.readBody(wire.NewReader(body))
 	} else {
-		in.Signatures = in.Signatures[:0] // Any cosigner of the other kinds is a party by its account.
+		in.Signatures, in.Lock = in.Signatures[:0], nil // Any cosigner of the other kinds is a party by its account.
 	}
 }
 
@@ -33,7 +33,9 @@ func (in *Instruction) AppendParties(parties []uint64) []uint64 {
 	}
 	add(hasFrom, in.From.Member)
 	add(hasTo, in.To.Member)
-	add(hasSubject, in.Subject)
+	if add(hasSubject, in.Subject); in.Lock != nil {
+		add(hasTo, in.Lock.Agent)
+	}
 	for i := 1; i < len(in.Signatures); i++ {
 		if s := &in.Signatures[i]; s.Ref != "" && !slices.Contains(parties[start:], s.Member) {
 			parties = append(parties, s.Member)

@@ -44,7 +44,7 @@ func (k Kind) IsPledging() bool { return k == Pledge || k == EndPledge }
 func (in *Instruction) validatePledging() error {
 	source, taker, isPledge := in.From.Pledge()
 	switch {
-	case in.Kind.IsProceeds():
+	case in.Kind.IsUnsigned():
 	case !in.Kind.IsPledging():
 		return invalid("account", "only a %v or an %v may name one that has %q in it", Pledge, EndPledge, pledgeSign)
 	case in.Kind == Pledge && (IsKeptForPledges(in.From.ID) || in.To != in.From.PledgedTo(in.Subject)):

@@ -148,7 +148,7 @@ func (s *Schedule) isZero() bool {
 }
 
 func (in *Instruction) kindByte() byte {
-	return byte(in.Kind) | bitIf(in.Scheduled(), scheduled) | bitIf(len(in.OtherOperators) > 0 || in.SubjectName != "" || in.CutOffZone != "", extended)
+	return byte(in.Kind) | bitIf(in.Scheduled(), scheduled) | bitIf(len(in.OtherOperators) > 0 || in.SubjectName != "" || in.CutOffZone != "" || in.Lock != nil || in.Secret != nil, extended)
 }
 
 func (s *Schedule) append(b []byte) []byte {

@@ -74,6 +74,7 @@ func (in *Instruction) ValidateUnsigned() error {
 		{"unsolicited", hasUnsolicited, in.Unsolicited},
 		{"record", hasRecord, in.Record != 0},
 		{"until", hasUntil, in.Until != 0},
+		{"secret", hasSecret, in.Secret != nil},
 		{"rights", hasRights, in.Rights != nil},
 		{"policy", hasPolicy, in.Policy != Policy{}},
 		{"terms_hash", hasTermsHash, in.TermsHash != [32]byte{}},
@@ -107,6 +108,11 @@ func (in *Instruction) validateUsedFields() error {
 	}
 	if err := in.validateAssets(); err != nil {
 		return err
+	}
+	if in.Lock != nil {
+		if err := in.validateLock(); err != nil {
+			return err
+		}
 	}
 	if uses&hasUserFields != 0 || isApprovalRef(in.Ref) {
 		if err := in.validateUserFields(); err != nil {

@@ -8,6 +8,10 @@ func (in *Instruction) NewestField() (name string, version uint32) {
 		return "face_decimals", 4
 	case in.CutOffZone != "":
 		return "cutoff_zone", 4
+	case in.Lock != nil:
+		return "agent", 4
+	case in.Kind.IsForLock():
+		return "kind", 4
 	case in.ClosingLeg:
 		return "closing_leg", 3
 	}

@@ -74,6 +74,13 @@ func Describe(in *instruction.Instruction) []Field {
 	add(in.Kind == instruction.Open, Field{"unsolicited", strconv.FormatBool(in.Unsolicited)})
 	add(in.Record != 0, Field{"record", formatTime(in.Record)})
 	add(in.Kind == instruction.Reserve, Field{"until", formatTime(in.Until)})
+	if l := in.Lock; l != nil {
+		add(true, Field{"agent", decimal(l.Agent)}, Field{"outside_currency", l.Currency}, Field{"outside_amount", decimal(l.Amount)},
+			Field{"deliver_hash", l.Delivers.String()}, Field{"return_hash", l.Returns.String()})
+	}
+	if in.Secret != nil {
+		add(true, Field{"secret", in.Secret.String()})
+	}
 	add(true, describeUserFields(in)...)
 	return append(fields, describeSchedule(in.Schedule)...)
 }

@@ -19,6 +19,7 @@ func newReceiveCommand() *cobra.Command {
 
 func newOneSidedCommand(againstPayment, free instruction.Kind, name, other, short string) *cobra.Command {
 	var s submission
+	var outside outsidePayment
 	in := instruction.Instruction{Kind: againstPayment}
 	command := &cobra.Command{
 		Use:   name + " --key FILE --ref REF --from MEMBER/ACCOUNT --to MEMBER/ACCOUNT --isin ISIN --quantity N (--currency CODE --amount N | --free)",
@@ -38,6 +39,9 @@ Running the command again is always safe. The exit status is 0 only if the trade
 			if isFree, _ := command.Flags().GetBool("free"); isFree {
 				in.Kind = free
 			}
+			if err := outside.apply(command, &s, &in, free); err != nil {
+				return err
+			}
 			return s.run(command, in)
 		},
 	}
@@ -48,6 +52,7 @@ Running the command again is always safe. The exit status is 0 only if the trade
 	command.Flags().Bool("free", false, "no cash is paid for the bonds")
 	s.addSchedule(command)
 	s.addRepo(command)
+	outside.addFlags(command)
 	s.addText(command, "common-ref", "common_ref", "the `REF` for the trade that both firms have agreed on")
 	s.addText(command, "from-client", "from_client", "the seller's `CLIENT`, such as its BIC")
 	s.addText(command, "to-client", "to_client", "the buyer's `CLIENT`, such as its BIC")

@@ -32,10 +32,12 @@ The first line names the columns, in any order; leave out or leave empty those t
   ref,kind,from_member,from_account,to_member,to_account,isin,quantity,currency,amount,target
 The kinds are FOP, DVP, DELIVER, RECEIVE, DELIVER_FREE, RECEIVE_FREE, HOLD, RELEASE, CANCEL, VOID,
 MODIFY, PAY, ISSUE, REDEEM, FUND, WITHDRAW, OPEN, PLEDGE, END_PLEDGE, COUPON, REPAY, SHARE_CASH,
-ASK_WITHDRAWAL and SWEEP. The others have only commands of their own.
+ASK_WITHDRAWAL, SWEEP, START_PAYMENT and UNLOCK. The others have only commands of their own.
 A trade may also have these, which mean what deliver's flags do:
   trade_date,settlement_date,due,give_up,wait,hold,partial,priority,common_ref,from_client,to_client,
   with,after,link_colleague,closing_date,closing_due,closing_amount,no_claims
+A DELIVER_FREE or RECEIVE_FREE that is paid outside the ledger has
+  agent,outside_currency,outside_amount,deliver_hash,return_hash
 An amount is in its currency's decimals, such as 497.50. Refs must be of a kind that a spreadsheet
 leaves alone, such as T-1001, unless --exact-refs is given.
 
@@ -57,6 +59,7 @@ A VOID counts as settled if the command void would succeed.`,
 	flags.BoolVar(&f.options.InOrder, "in-order", false, "wait for each line's receipt before sending the next, which takes seconds a line")
 	flags.DurationVar(&f.options.Life, "expires-in", client.DefaultLife, "lines that reach no block by then are expired, and those without dates or waiting lapse then")
 	flags.StringVar(&f.receipts, "receipts", "", "add the receipts to this `PATH`: one file if it ends in .jsonl, or else a directory of line-N.json; none is ever replaced")
+	flags.StringVar(&f.agentURL, "agent-url", "", agentURLUsage+", for the lines that leave those out")
 	f.addDispatchKey(command)
 	f.addFlags(command)
 	cli.Require(command, "key")
@@ -67,6 +70,7 @@ type fileSubmission struct {
 	desk
 	keys      []string
 	receipts  string
+	agentURL  string
 	dryRun    bool
 	exactRefs bool
 	options   bulk.Options
@@ -220,7 +224,7 @@ func (f *fileSubmission) read(command *cobra.Command, path string) ([]bulk.Line,
 	} else if err != nil {
 		return nil, fmt.Errorf("nothing was sent, since %s has faults:\n%w", path, err)
 	}
-	if err := days.confirm(lines, signers); err != nil {
+	if err := cmp.Or(days.confirm(lines, signers), f.askAgent(command.Context(), lines)); err != nil {
 		return nil, fmt.Errorf("nothing was sent: %w", err)
 	}
 	if f.exactRefs {

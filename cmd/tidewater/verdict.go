@@ -60,7 +60,7 @@ func (j judge) void(ctx context.Context, r *receipt.Receipt) error {
 	case in.Sender() != j.signer.Member && !r.Outcome.Ended():
 		return fmt.Errorf("%w: the %v that you cosigned under the ref is %q. To cancel or hold it, give --target %s --target-sender %d",
 			errNotVoided, in.Kind, r.Outcome.String(), printable(in.Ref), in.Sender())
-	case in.Kind != instruction.Void && (r.Outcome != instruction.Cancelled || mayHaveMoved(r)):
+	case in.Kind != instruction.Void && (r.Outcome != instruction.Cancelled && r.Outcome != instruction.Returned || mayHaveMoved(r)):
 		return fmt.Errorf("%w: a %v has used the ref, and is %q%s", errNotVoided, in.Kind, r.Outcome.String(), settledPart(r))
 	}
 	err := j.checkNotCosigned(in.RefOf(j.signer.Member))
@@ -130,7 +130,7 @@ func fulfilment(request *instruction.Instruction, target *receipt.Receipt) (*rec
 		return nil, errors.New("it is the repo's other leg that was cancelled")
 	case !target.Outcome.Ended() && !request.ClosingLeg && (target.Progress.Closing || target.Outcome == instruction.RepoOpened):
 		return nil, errors.New("the repo has opened. Only --closing-leg cancels its closing leg, which makes the loan a sale")
-	case target.Outcome == instruction.Cancelled || awaitsOtherSide(target):
+	case target.Outcome == instruction.Cancelled || target.Outcome == instruction.Returned || awaitsOtherSide(target):
 		return target, nil
 	}
 	return nil, nil

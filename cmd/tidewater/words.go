@@ -9,10 +9,12 @@ import (
 
 // A receipt says "settled" of anything that has been done, and programs rely on that. A desk says it only of what moves assets.
 var meanings = map[instruction.Kind]string{
-	instruction.Cancel:  "is cancelled",
-	instruction.Hold:    "has been put on hold",
-	instruction.Release: "has been released",
-	instruction.Modify:  "has been changed",
+	instruction.Cancel:       "is cancelled",
+	instruction.Hold:         "has been put on hold",
+	instruction.Release:      "has been released",
+	instruction.Modify:       "has been changed",
+	instruction.StartPayment: "is being paid",
+	instruction.Unlock:       "has been unlocked",
 }
 
 // fieldsForPeople are a receipt's fields, where a request's outcome says what it has done to its target.

@@ -91,6 +91,8 @@ func (x *execution) decide(p *state.Prepared, body []byte, wasApproved bool) ins
 			x.vetting.CancelReleases(p.By, x.register.Synonyms(&p.Instruction))
 		}
 		return outcome
+	case instruction.StartPayment, instruction.Unlock:
+		return x.trading.Request(p, body)
 	case instruction.ShareCash:
 		return x.ShareCash(p)
 	case instruction.AskWithdrawal:

@@ -187,6 +187,10 @@ func setRareField(in *instruction.Instruction, name, value string) (known bool) 
 		in.Change.Priority = new(must.Get(instruction.ParsePriority(value)))
 	case "parts":
 		in.Change.Partial = new(value == "yes")
+	case "agent":
+		*in = ledgertest.Locked(*in, parseNumber(value))
+	case "secret":
+		in.Secret = &ledgertest.Secrets[map[string]int{"returns": 1, "wrong": 2}[value]]
 	case "office":
 		in.Role = must.Get(instruction.ParseRole(value))
 	case "subject":

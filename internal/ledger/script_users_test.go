@@ -29,7 +29,7 @@ func (s *script) findTarget(in *instruction.Instruction, keyVersion uint64) {
 		target.Expiry = in.Expiry
 		*in = target.Approval(target.height, instruction.Signer{Member: in.By, KeyVersion: cmp.Or(in.Version, keyVersion)})
 		in.Checked = 0
-	} else if found && target.Sender() != in.By && (target.Kind == instruction.DVP || in.Kind == instruction.Release) {
+	} else if found && target.Sender() != in.By && (target.Kind == instruction.DVP || in.Kind == instruction.Release || target.Lock != nil) {
 		in.TargetSender = new(target.Sender())
 	}
 	if in.Ref == "~own" {

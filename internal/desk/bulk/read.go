@@ -32,6 +32,14 @@ type Line struct {
 // Signers returns the keys that sign the line, its sender's first.
 func (l *Line) Signers() []instruction.Signer { return l.signers }
 
+// unasked stands for the hashes that a line leaves out.
+var unasked = instruction.Hashes{Delivers: instruction.Hash{1}, Returns: instruction.Hash{2}}
+
+// LacksHashes reports whether the line has a lock whose agent must still be asked for its hashes.
+func (l *Line) LacksHashes() bool {
+	return l.Instruction.Lock != nil && l.Instruction.Lock.Hashes == unasked
+}
+
 // Read checks a whole file, and reports each bad line. There must be at least one
 // signer. The first is the sender of every line that names no other.
 func Read(source io.Reader, signers []instruction.Signer, calendar drafts.Calendars) ([]Line, error) {
@@ -109,6 +117,8 @@ func fieldsOf(row *csvfile.Row) map[string]string {
 			text = row.Number(column, 0)
 		case "amount", "closing_amount":
 			text = row.Number(column, instruction.Decimals(strings.ToUpper(row.Trimmed("currency"))))
+		case "outside_amount":
+			text = row.Number(column, instruction.Decimals(strings.ToUpper(row.Trimmed("outside_currency"))))
 		case "trade_date", drafts.SettlementDate, drafts.RecordDate, drafts.ClosingDate, "maturity", "date", "give_up":
 			text = row.Date(column)
 		case "wait", "hold", "partial", "unsolicited", "no_claims", "link_colleague", "closing_leg":
@@ -117,7 +127,7 @@ func fieldsOf(row *csvfile.Row) map[string]string {
 				continue // A spreadsheet may say FALSE on every line, whatever its kind.
 			}
 			text = strconv.FormatBool(isSet)
-		case "kind", "isin", "currency":
+		case "kind", "isin", "currency", "outside_currency":
 			text = strings.ToUpper(text)
 		case "priority":
 			text = strings.ToLower(text)
@@ -167,6 +177,9 @@ func (r *reading) addExact(number int, fields map[string]string) error {
 	if fields["wait"] == "false" { // It has kept the dates from implying true, and may be on a kind that lacks it.
 		delete(fields, "wait")
 	}
+	if fields["agent"] != "" && fields["deliver_hash"]+fields["return_hash"] == "" {
+		fields["deliver_hash"], fields["return_hash"] = unasked.Delivers.String(), unasked.Returns.String()
+	}
 	const anyExpiry = 1 // The real one is set on signing.
 	in, err := drafts.Parse(fields, r.signers[0].Member, anyExpiry)
 	if err != nil {
@@ -187,7 +200,7 @@ func (r *reading) addExact(number int, fields map[string]string) error {
 // Takes reports whether a file may have a kind.
 func Takes(kind instruction.Kind) bool {
 	isAboutCash := kind == instruction.ShareCash || kind == instruction.AskWithdrawal
-	return isAboutCash || !kind.ByOperators() && kind != instruction.ReplaceKey && kind < instruction.Amend
+	return isAboutCash || kind.IsForLock() || !kind.ByOperators() && kind != instruction.ReplaceKey && kind < instruction.Amend
 }
 
 func (r *reading) signersOf(in *instruction.Instruction) (signers []instruction.Signer, _ error) {

@@ -22,7 +22,7 @@ import (
 // may have that column.
 var Names = slices.Concat([]string{"ref", "stamp", "kind", "sender", "from_member", "from_account", "to_member", "to_account",
 	"isin", "quantity", "currency", "amount", "target", "subject", "key", "bic", "version", "serial", "role", "asset", "amendment", "unsolicited", "record", "target_sender", "closing_leg",
-	"other_operators", "maturity", "minimum", "multiple", "face_decimals", "date", "dvp_cutoff", "fop_cutoff", "cutoff_zone"}, scheduleNames, userNames)
+	"other_operators", "maturity", "minimum", "multiple", "face_decimals", "date", "dvp_cutoff", "fop_cutoff", "cutoff_zone", "secret"}, lockNames, scheduleNames, userNames)
 
 // Parse returns a valid, unsigned instruction. An empty field is an absent one. A transfer's sender follows from its
 // accounts. A kind that names its sender in By takes it from the field called sender, or from the sender argument if
@@ -39,8 +39,8 @@ func Parse(fields map[string]string, sender uint64, expiry int64) (instruction.I
 		To:   instruction.Account{Member: r.number("to_member"), ID: fields["to_account"]},
 		ISIN: fields["isin"], Quantity: r.number("quantity"), Currency: fields["currency"], Amount: r.number("amount"),
 		Subject: r.number("subject"), Key: r.key(), BIC: fields["bic"], Unsolicited: r.flag("unsolicited"), Record: r.time("record"),
-		OtherOperators: r.members("other_operators"),
-		Governance:     instruction.Governance{Version: r.number("version"), Serial: r.number("serial"), Role: r.role(kind), Asset: fields["asset"], Amendment: r.amendment()},
+		OtherOperators: r.members("other_operators"), Lock: r.lock(), Secret: r.secret(),
+		Governance: instruction.Governance{Version: r.number("version"), Serial: r.number("serial"), Role: r.role(kind), Asset: fields["asset"], Amendment: r.amendment()},
 	}
 	r.userFields(&in)
 	r.ownFields(&in)

@@ -69,7 +69,10 @@ func (r *reader) targetSender() *uint64 {
 
 // ToMinorUnits rewrites the amounts of a currency from the way that people give them. It does nothing without a currency.
 func ToMinorUnits(fields map[string]string, currency string) error {
-	for _, name := range []string{"amount", "closing_amount"} {
+	for _, name := range []string{"amount", "closing_amount", "outside_amount"} {
+		if name == "outside_amount" {
+			currency = fields["outside_currency"]
+		}
 		if fields[name] == "" || currency == "" {
 			continue
 		}

@@ -19,7 +19,7 @@ func (g *Gateway) note(outcome receipt.FeedOutcome) {
 	if migratedAt, _ := g.Genesis.Origin(); r.Height <= migratedAt && (r.Outcome == instruction.RefUsed || r.Outcome == instruction.Expired) {
 		return // In format 1 these used no ref, and so ended no instruction.
 	}
-	if g.wasReportedInFormat1(outcome) {
+	if g.wasReportedInFormat1(outcome) || in.Lock != nil && in.Lock.Agent == g.Signer.Member {
 		return
 	}
 	own, isTrade := g.isOwn(in), in.Kind.IsTrade() && in.ISIN != ""

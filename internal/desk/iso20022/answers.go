@@ -73,6 +73,8 @@ func (m *Message) statusOfRequest(outcome instruction.Outcome, target Standing) 
 		return reasons("Rjctd", RepeatsRequest)
 	case outcome == instruction.LimitReached && m.Kind == ModificationRequest:
 		return reasons("Rjctd", Fault{"OTHR", "The trade has been changed too often for a repeat to be told. Use the command 'tidewater release' or 'tidewater modify'."})
+	case outcome == instruction.IsLocked:
+		return reasons("Dnd", Fault{"OTHR", "The bonds are locked. The trade can't be held or changed, nor cancelled once its outside payment has started."})
 	case outcome == instruction.AlreadyRequested:
 		return reasons("Dnd", Fault{"OTHR", "You have already asked to cancel the trade, and that request stands."})
 	case outcome == instruction.Cancelled && m.Kind == ModificationRequest:
@@ -89,6 +91,8 @@ func (m *Message) statusOfRequest(outcome instruction.Outcome, target Standing) 
 		return reasons("Dnd", Fault{"DCAN", "The instruction has already ended without settling."})
 	case outcome == instruction.NotOpen && target.Outcome == instruction.AwaitingApproval:
 		return reasons("Dnd", Fault{"OTHR", "The instruction awaits approval. It can be cancelled, but not yet held or released."})
+	case outcome == instruction.NothingToCancel && (target.Outcome == instruction.Locked || target.Outcome == instruction.BeingPaid):
+		return reasons("Dnd", Fault{"OTHR", "The other side had not agreed by the time that " + target.InWords() + "."})
 	case outcome == instruction.NothingToCancel && target.Outcome != 0:
 		return reasons("Dnd", Fault{"OTHR", "This has not cancelled the instruction, which is still open. Until a repo has opened, name it by the SctiesMvmntTp of its opening leg."})
 	case tooLate:

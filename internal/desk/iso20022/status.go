@@ -98,6 +98,7 @@ func reasons(status string, faults ...Fault) *element {
 var (
 	cancellations = map[instruction.Outcome]Fault{
 		instruction.Cancelled:         {"CANI", "The instruction has been cancelled as you asked."},
+		instruction.Returned:          {"CANS", "It has not been paid for, and the locked bonds have gone back to the deliverer."},
 		instruction.Lapsed:            {"CANS", "The instruction has waited for as long as it could, and has lapsed."},
 		instruction.ShortOfSecurities: {"CANS", "The deliverer was short of securities, and one side had not asked to wait."},
 		instruction.ShortOfCash:       {"CANS", "The receiver was short of cash, and one side had not asked to wait."},
@@ -189,6 +190,8 @@ func (t *trade) pending(r *receipt.Receipt) *element {
 	add(now < due && !isFailing, "FUTU", "The settlement date has not come.")
 	add(r.Progress.Held&t.ownSide() != 0, "PREA", "You have put it on hold.")
 	add(r.Progress.Held&^t.ownSide() != 0, "PRCY", "The other side has put it on hold.")
+	add(r.Outcome == instruction.Locked, "CDLR", "The bonds are locked, and its agent is to start the outside payment.")
+	add(r.Outcome == instruction.BeingPaid, "CDLR", "The bonds are locked, and the outside payment has started. It can no longer be cancelled.")
 	add(r.Outcome == instruction.AwaitingLink, "LINK", "It waits for an instruction that it is linked to.")
 	add(r.Progress.Total.Quantity > 0, "PART", "A part has settled.")
 	add(shortOfSecurities && delivers, "LACK", "Your account is short of the securities.")

@@ -8,7 +8,7 @@ import (
 var mismatchCodes = map[nearmiss.Term]string{
 	nearmiss.Payment: "FRAP", nearmiss.FromAccount: "SAFE", nearmiss.ToAccount: "SAFE", nearmiss.Bond: "DSEC", nearmiss.Quantity: "DQUA",
 	nearmiss.Currency: "NCRR", nearmiss.Amount: "DMON", nearmiss.TradeDate: "DTRD", nearmiss.SettlementDate: "DDAT",
-	nearmiss.CommonRef: "IIND", nearmiss.Client: "ICUS", nearmiss.ClosingLeg: "OTHR",
+	nearmiss.CommonRef: "IIND", nearmiss.Client: "ICUS", nearmiss.ClosingLeg: "OTHR", nearmiss.Lock: "OTHR",
 }
 
 // whyUnmatched gives a reason for each term in which the other side's nearest instruction differs.

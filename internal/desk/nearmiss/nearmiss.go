@@ -3,6 +3,7 @@
 package nearmiss
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
@@ -24,6 +25,7 @@ const (
 	TradeDate      Term = "trade date"
 	SettlementDate Term = "settlement date"
 	ClosingLeg     Term = "closing leg"
+	Lock           Term = "outside payment"
 	CommonRef      Term = "common ref"
 	Client         Term = "client"
 )
@@ -174,6 +176,7 @@ func (x *Index) differences(seller, buyer *instruction.Instruction) (differs []T
 	note(TradeDate, a.Traded != b.Traded)
 	note(SettlementDate, a.Due != b.Due)
 	note(ClosingLeg, a.Repo != b.Repo)
+	note(Lock, *cmp.Or(seller.Lock, new(instruction.Lock)) != *cmp.Or(buyer.Lock, new(instruction.Lock)))
 	for i, term := range []Term{CommonRef, Client, Client} {
 		ours, theirs := a.Matching.Terms()[i], b.Matching.Terms()[i]
 		note(term, ours != "" && theirs != "" && ours != theirs)

@@ -120,7 +120,11 @@ func MovementsOf(r *receipt.Receipt, member uint64) []Movement {
 		l.add(from, in.To.Member, -quantity, amount)
 		l.add(to, in.From.Member, quantity, -amount)
 	case instruction.Deliver, instruction.DeliverFree:
-		l.add(from, in.To.Member, -quantity, amount)
+		if in.Lock != nil {
+			l.addLocking()
+		} else {
+			l.add(from, in.To.Member, -quantity, amount)
+		}
 	case instruction.Receive, instruction.ReceiveFree:
 		l.add(to, in.From.Member, quantity, -amount)
 	case instruction.Pay, instruction.AskWithdrawal, instruction.Sweep, instruction.Claim:
@@ -141,6 +145,23 @@ func MovementsOf(r *receipt.Receipt, member uint64) []Movement {
 		l.add(from, in.By, -quantity, -amount)
 	}
 	return l.moved
+}
+
+// addLocking adds the changes to the accounts of a seller that is paid outside the ledger.
+func (l *legs) addLocking() {
+	in, whole := &l.Instruction, int64(l.Instruction.Quantity)
+	free, locked := int64(0), -int64(l.Moved().Quantity)
+	switch l.Outcome {
+	case instruction.Locked:
+		free, locked = -whole, whole
+	case instruction.Returned:
+		free, locked = whole, -whole
+	}
+	l.add(instruction.FromSide, in.To.Member, free, 0)
+	before := len(l.moved)
+	if l.add(instruction.FromSide, in.To.Member, locked, 0); len(l.moved) > before {
+		l.moved[before].Account = in.From.Locked().ID
+	}
 }
 
 // otherInPledge returns a pledge's taker for its owner, and its owner for its taker.

@@ -152,7 +152,7 @@ func (t *tally) follow(o receipt.FeedOutcome, sellersAmount uint64) {
 	}
 	member := t.statement.Member
 	awaitsOthers := open.Step == instruction.AwaitingApproval && (!in.IsSignedBy(member) || in.Kind.IsPayout() && in.Sender() != member)
-	isUnlisted := in.Kind == instruction.Cancel && o.Outcome != instruction.AwaitingApproval
+	isUnlisted := in.Kind == instruction.Cancel && o.Outcome != instruction.AwaitingApproval || in.Lock != nil && in.Lock.Agent == member
 	if o.Outcome.Ended() || isUnlisted || awaitsOthers || isOthersSide(in, member) && open.Step != instruction.Unmatched {
 		delete(t.open, name)
 	} else {

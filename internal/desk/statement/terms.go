@@ -17,6 +17,8 @@ type Terms struct {
 	Amount   uint64 `json:"amount,string,omitempty"`
 	// Rate takes the place of the amount for a payout that has not been paid. Its sum depends on what is held.
 	Rate *Rate `json:"rate,omitempty"`
+	// Outside is the payment of a trade that is paid outside the ledger.
+	Outside *Outside `json:"outside,omitempty"`
 
 	TradeDate      instruction.Date `json:"trade_date,omitzero"`
 	SettlementDate instruction.Date `json:"settlement_date,omitzero"`
@@ -31,6 +33,13 @@ type Terms struct {
 	ClaimFor string `json:"claim_for,omitempty"`
 }
 
+// An Outside payment moves nothing here.
+type Outside struct {
+	Agent    uint64 `json:"agent,string"`
+	Currency string `json:"currency"`
+	Amount   uint64 `json:"amount,string"`
+}
+
 // A Rate is so many minor units for so many bonds.
 type Rate struct {
 	Amount uint64 `json:"amount,string"`
@@ -43,6 +52,9 @@ func termsOf(in *instruction.Instruction, side instruction.Sides, amount uint64)
 	t := Terms{Sender: in.Sender(), ISIN: in.ISIN, Currency: in.Currency, Amount: amount, TradeDate: in.Schedule.Traded, CommonRef: matching.CommonRef}
 	if in.Kind == instruction.Claim {
 		t.ClaimFor = in.Target
+	}
+	if l := in.Lock; l != nil {
+		t.Outside = &Outside{l.Agent, l.Currency, l.Amount}
 	}
 	switch side {
 	case instruction.FromSide:

@@ -85,6 +85,8 @@ type Source struct {
 	Payouts bool
 	// Collateral adds links, repos, pledges and changes. It needs Schedules.
 	Collateral bool
+	// Locks adds trades that are paid outside. It needs Schedules.
+	Locks bool
 	// Crowded draws little else than trades that compete for a few positions.
 	Crowded bool
 	// Unordered adds refs that don't rise, and Void and Reserve.
@@ -97,6 +99,9 @@ type Source struct {
 	Height  uint64
 	earlier []instruction.Instruction
 	spare   instruction.Key
+	// locks are the sellers' sides so far, and unmatchedLock the one whose other side comes next.
+	locks         []instruction.Instruction
+	unmatchedLock instruction.Instruction
 	// versions are those of the members' keys, for the block that is being drawn.
 	versions map[uint64]uint64
 }
@@ -120,6 +125,9 @@ func (s *Source) Block(size int, now int64, versions map[uint64]uint64) (bodies 
 		in := s.draw(now)
 		if s.Collateral {
 			in = s.collateral(in, now)
+		}
+		if s.Locks {
+			in = s.locking(in, now)
 		}
 		if s.Unordered {
 			in = s.unordered(in, now)

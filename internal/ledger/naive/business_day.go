@@ -61,7 +61,9 @@ func (n *Ledger) nextChangeOfHours(after int64) int64 {
 // followNewHours is for the time at which cut-offs come into force.
 func (n *Ledger) followNewHours() {
 	first := len(n.Leaves)
-	for _, t := range n.where(func(t *trade) bool { return t.since < n.now && t.step != instruction.Unmatched && !n.overdue(t) }) {
+	for _, t := range n.where(func(t *trade) bool {
+		return t.since < n.now && t.step != instruction.Unmatched && !t.isLocked() && !n.overdue(t)
+	}) {
 		if t.isSweep() {
 			t.rolledTo = n.nextSweepDay()
 			continue

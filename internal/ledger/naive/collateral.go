@@ -14,6 +14,11 @@ func (t *trade) transfer() instruction.Instruction {
 	if t.progress.Closing {
 		in.From, in.To, in.Amount = in.To, in.From, in.Schedule.Repo.Amount
 	}
+	if t.isLocked() {
+		in.From = in.From.Locked()
+	} else if t.isLocking() {
+		in.To = in.From.Locked()
+	}
 	if t.isClaim() {
 		in.ISIN, in.Quantity = "", 0
 	}

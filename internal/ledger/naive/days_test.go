@@ -106,7 +106,7 @@ type stories map[string][]naive.Leaf
 
 func (s stories) add(leaves []naive.Leaf, blockTime int64) {
 	for _, leaf := range leaves {
-		if leaf.Progress.Clock = leaf.Progress.AsOf(blockTime); leaf.Outcome.Ended() || leaf.Progress.Moved != (instruction.Movement{}) {
+		if leaf.Progress.Clock = leaf.Progress.AsOf(blockTime); leaf.Outcome.Ended() || leaf.Outcome == instruction.Locked || leaf.Progress.Moved != (instruction.Movement{}) {
 			s[leaf.Body] = append(s[leaf.Body], leaf)
 		}
 	}

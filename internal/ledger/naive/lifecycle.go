@@ -101,7 +101,7 @@ func (n *Ledger) lapse(t *trade) int64 {
 		days = 20
 	}
 	lapse := n.file.Calendar().Start(n.file.Calendar().AddBusinessDays(t.day, days+t.spared)+1) - 1
-	if t.isSweep() || t.isClaim() || t.progress.Closing {
+	if t.isSweep() || t.isClaim() || t.progress.Closing || t.isLocked() {
 		return instruction.MaxTime
 	}
 	for _, in := range t.sides {
@@ -136,7 +136,7 @@ func (n *Ledger) enter(in instruction.Instruction) instruction.Outcome {
 		return instruction.NotPermitted
 	}
 	t, other := n.tradeOf(in, own)
-	if n.linksContradict(t) {
+	if n.linksContradict(t) || in.Lock != nil && len(t.with) > 0 {
 		return instruction.LinksContradict
 	}
 	hasRoom := true
@@ -244,7 +244,7 @@ func (n *Ledger) matchFor(in instruction.Instruction) (best *trade) {
 		}
 		if t.step == instruction.Unmatched && side == in.Kind && (n.protocol >= 3 || !n.overdue(t) && t.revoked == 0) &&
 			w.From == in.From && w.To == in.To && w.ISIN == in.ISIN && w.Quantity == in.Quantity && w.Currency == in.Currency &&
-			w.Schedule.Traded == in.Schedule.Traded && w.Schedule.Due == in.Schedule.Due && w.Schedule.Repo == in.Schedule.Repo && compatible(w.Schedule.Matching, in.Schedule.Matching) &&
+			w.Schedule.Traded == in.Schedule.Traded && w.Schedule.Due == in.Schedule.Due && w.Schedule.Repo == in.Schedule.Repo && haveSameLock(w, &in) && compatible(w.Schedule.Matching, in.Schedule.Matching) &&
 			(distance(t) == 0 || in.Schedule.Dated() && distance(t) <= allowed) && (best == nil || distance(t) < distance(best)) {
 			best = t
 		}
@@ -351,6 +351,10 @@ func (n *Ledger) remove(t *trade) {
 
 // addLeavesOf also removes a trade that has ended, and has the closing leg take the place of a repo's opening leg.
 func (n *Ledger) addLeavesOf(t *trade, outcome instruction.Outcome, moved instruction.Movement, netted bool) {
+	if outcome == instruction.Settled && t.isLocking() {
+		n.beginLock(t, netted)
+		return
+	}
 	progress, opens := t.progress, outcome == instruction.Settled && t.isOpening()
 	progress.Moved, progress.Netted = moved, netted
 	t.cash.nameIn(&progress, t.terms())
@@ -393,7 +397,7 @@ type OpenTrade struct {
 func (n *Ledger) OpenTrades(member uint64) (listed []OpenTrade) {
 	for _, t := range n.trades {
 		for _, in := range t.sides {
-			if in.Sender() == member || len(t.sides) == 1 && in.Concerns(member) {
+			if in.Sender() == member || len(t.sides) == 1 && t.names(member) {
 				var seller []byte
 				if in.Kind == instruction.Receive && !t.progress.Closing && t.sides[0].Amount != in.Amount {
 					seller = t.sides[0].AppendBody(nil)

@@ -67,7 +67,7 @@ func (n *Ledger) linksOf(in instruction.Instruction) (l links, refusal instructi
 		if t != nil && slices.ContainsFunc(t.sides, func(side instruction.Instruction) bool { return nameOf(side) == link && !mayBind(in, side) }) {
 			return l, instruction.NotPermitted
 		}
-		if t != nil && link == with && len(t.with)+len(t.after) >= 16 && n.protocol >= 3 {
+		if t != nil && link == with && (len(t.with)+len(t.after) >= 16 && n.protocol >= 3 || t.terms().Lock != nil) {
 			return l, instruction.LinksContradict
 		}
 	}

@@ -29,7 +29,7 @@ func (n *Ledger) raiseClaims(recorded []*payout) {
 
 func (n *Ledger) bearsClaim(t *trade) bool {
 	isFailing := !t.isOpening() && t.day < n.file.Calendar().DateAt(n.now)
-	return t.agreed() == instruction.BothSides && t.terms().From != t.terms().To && (isFailing || t.progress.Closing) &&
+	return t.agreed() == instruction.BothSides && t.terms().From != t.terms().To && (isFailing || t.progress.Closing) && t.proceeds == nil &&
 		!t.all(func(s instruction.Schedule) bool { return s.NoClaims })
 }
 
@@ -99,6 +99,9 @@ func claimRef(trade, cause *instruction.Instruction) string {
 
 func (n *Ledger) claimFor(of *trade, p *payout) (_ instruction.Instruction, isOwed bool) {
 	leg, undelivered := of.transfer(), of.legs()[0].quantity
+	if leg.Lock != nil {
+		leg = *of.terms()
+	}
 	amount := p.priceOf(new(big.Int).SetUint64(undelivered))
 	return instruction.Instruction{Kind: instruction.Claim, Ref: claimRef(of.terms(), &p.Instruction), Expiry: p.Expiry, From: leg.From, To: leg.To,
 			ISIN: leg.ISIN, Quantity: undelivered, Currency: p.Currency, Amount: amount.Uint64(), Target: leg.Ref, TargetSender: new(of.terms().Sender()), Record: n.now},

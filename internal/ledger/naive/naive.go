@@ -178,6 +178,8 @@ func (n *Ledger) decide(in instruction.Instruction, now int64) instruction.Outco
 		return n.trade(in)
 	case in.Kind == instruction.Approve:
 		return n.approve(in)
+	case in.Kind.IsForLock():
+		return n.request(in)
 	case in.Kind >= instruction.Amend || in.Kind == instruction.ReplaceKey:
 		return n.govern(in, now)
 	case (in.Kind == instruction.Issue || in.Kind == instruction.Redeem) && !slices.Contains(n.roles.Issuers, in.By),
@@ -248,6 +250,11 @@ func (n *Ledger) trade(in instruction.Instruction) instruction.Outcome {
 	}
 	if refusal := n.checkAssets(in); refusal != 0 {
 		return refusal
+	}
+	if in.Lock != nil {
+		if refusal := n.admitLock(in); refusal != 0 {
+			return refusal
+		}
 	}
 	if in.Scheduled() || in.Kind.OneSided() || in.Kind.IsTrade() && n.isNamedByALink(nameOf(in)) {
 		return n.enter(in)

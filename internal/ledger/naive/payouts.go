@@ -256,7 +256,7 @@ func (n *Ledger) payHolders(p *payout) (paid instruction.Movement) {
 			n.setPosition(position{holder, p.ISIN}, n.positions[position{holder, p.ISIN}]-part.Quantity)
 		}
 		payee, progress := n.cashAccountOf(holder), instruction.Progress{}
-		if source, _, isPledged := holder.Pledge(); isPledged && p.Kind == instruction.Coupon {
+		if source, isSetAside := holder.Source(); isSetAside && p.Kind == instruction.Coupon {
 			payee = n.cashAccountOf(source)
 		}
 		if payee != holder && part.Amount > 0 {

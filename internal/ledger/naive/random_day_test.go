@@ -45,7 +45,7 @@ type day struct {
 	// next is the block that is being drawn.
 	next block
 	// entered are the trades so far, and unsent the sides that are to come in later blocks.
-	entered, unsent, pledges []instruction.Instruction
+	entered, unsent, pledges, locks []instruction.Instruction
 	// claimed has the refs of the market claims that a play has raised.
 	claimed map[string]bool
 	// grouped has the refs of the sides of trades that have a link of the kind with.
@@ -75,6 +75,7 @@ type contention int
 const (
 	plain contention = iota
 	contested
+	locking
 	tight
 )
 
@@ -108,6 +109,9 @@ func drawDay(seed uint64, validators []genesis.Validator, kind contention) *day 
 		}
 		if d.isContested {
 			pick(d, d.addChangeOfSupply, d.addChangeOfSupply, d.addCancellationOfAPayout, d.addPassingSuspension, d.addTransfers, d.addTransfers)()
+		}
+		if kind == locking {
+			d.addLocks()
 		}
 		if d.coupon.Record != 0 {
 			d.addRequestAboutAClaim()

@@ -82,7 +82,9 @@ func (n *Ledger) changeBond(isin string, change func(*bond)) {
 
 func (n *Ledger) endTradesInRepaidBonds() {
 	for _, t := range n.where(func(t *trade) bool { return n.bonds[t.transfer().ISIN].isRepaid }) {
-		if n.step(t, instruction.Repaid); t.progress.Closing && t.terms().From != t.terms().To {
+		if t.isLocked() {
+			n.noteRepayment(t)
+		} else if n.step(t, instruction.Repaid); t.progress.Closing && t.terms().From != t.terms().To {
 			n.closeInCash(t, n.bonds[t.terms().ISIN].repayment)
 		}
 	}

@@ -9,6 +9,11 @@ import (
 
 // request is CANCEL, HOLD, RELEASE and MODIFY.
 func (n *Ledger) request(in instruction.Instruction) instruction.Outcome {
+	if t := n.lockedTarget(in); t != nil {
+		return n.requestOfLock(t, in)
+	} else if in.Kind.IsForLock() {
+		return instruction.NotOpen
+	}
 	sender, ref := in.TargetName()
 	isTarget := func(side instruction.Instruction) bool { return side.Sender() == sender && side.Ref == ref }
 	i := slices.IndexFunc(n.trades, func(t *trade) bool { return slices.ContainsFunc(t.sides, isTarget) && t.sidesOf(in.By) != 0 })
@@ -76,7 +81,7 @@ func (n *Ledger) request(in instruction.Instruction) instruction.Outcome {
 
 func (n *Ledger) modify(t *trade, in instruction.Instruction, sides instruction.Sides) instruction.Outcome {
 	change := in.Change
-	if change.Partial != nil && *change.Partial && (!t.waits() || t.transfer().Quantity == 0 || t.terms().Schedule.Repo.Due != 0 || len(t.with) > 0) {
+	if change.Partial != nil && *change.Partial && (!t.waits() || t.transfer().Quantity == 0 || t.terms().Schedule.Repo.Due != 0 || len(t.with) > 0 || t.terms().Lock != nil) {
 		return instruction.NotPermitted
 	}
 	if refusal := t.remember(in, sides); refusal != 0 {
@@ -138,7 +143,7 @@ func (n *Ledger) cancel(t *trade, in instruction.Instruction) instruction.Outcom
 
 func (n *Ledger) answerRequest(t *trade, ending instruction.Outcome) {
 	answer := instruction.NothingToCancel
-	if ending == instruction.Cancelled {
+	if ending == instruction.Cancelled || ending == instruction.Returned {
 		answer = instruction.Settled
 	}
 	if t.request != nil {
@@ -166,7 +171,7 @@ func (n *Ledger) disown(member uint64, isSigned func(instruction.Instruction) bo
 func (n *Ledger) passOnRevocations() {
 	queues := map[uint64][]*trade{}
 	for member := range n.revokers {
-		queues[member] = n.where(func(t *trade) bool { return t.sides[0].Concerns(member) })
+		queues[member] = n.where(func(t *trade) bool { return t.names(member) })
 	}
 	for range len(n.trades) {
 		for _, member := range n.admitted {
@@ -196,8 +201,10 @@ func (n *Ledger) catchUp(t *trade) bool {
 			t.request, t.progress.Cancelling = nil, 0
 		}
 		t.progress.Held, t.revoked, t.revokedAtUpgrade = t.progress.Held|t.revoked, 0, 0
-		t.hold()
-		n.step(t, instruction.OnHold)
+		if !t.isLocked() {
+			t.hold()
+			n.step(t, instruction.OnHold)
+		}
 	default:
 		return false
 	}

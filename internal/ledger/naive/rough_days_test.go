@@ -94,7 +94,7 @@ func newRoughDay(seed uint64, validators []genesis.Validator, kind roughness) *d
 		base = contested
 	}
 	d, anything := drawDay(seed, validators, base), ledgertest.NewSource(seed)
-	anything.Schedules, anything.Payouts, anything.Collateral = true, true, true
+	anything.Schedules, anything.Payouts, anything.Collateral, anything.Locks = true, true, true, d.seed%4 == 3
 	d.isRough = true
 	d.file.Settlement.MaxPositions, d.file.Settlement.MaxOpen = pick[uint32](d, 0, 0, 8, 12), pick[uint32](d, 0, 0, 12, 40)
 	for i := 0; i < len(d.blocks); i += 2 {

@@ -62,7 +62,13 @@ func (n *Ledger) stakeOf(k keyName, in instruction.Instruction) stake {
 			s.tolerance[in.Currency] = max(tolerance.Small, tolerance.Large)
 		}
 	case instruction.ReceiveFree, instruction.Open:
-		signFor(in.To, "", 0)
+		if signFor(in.To, "", 0); in.Lock != nil {
+			signFor(in.To, in.Lock.Currency, in.Lock.Amount)
+		}
+	case instruction.StartPayment, instruction.Unlock:
+		if s.allAccounts = true; in.Secret == nil {
+			s.gives["any lock"], s.isFreeDelivery = math.MaxInt64, in.Kind == instruction.Unlock
+		}
 	case instruction.DVP:
 		signFor(in.From, in.ISIN, in.Quantity)
 		signFor(in.To, in.Currency, in.Amount)

@@ -42,6 +42,8 @@ type trade struct {
 	raisedBy []instruction.Instruction
 	// releasedWithinLimits are the sides whose last hold a user with limits has lifted.
 	releasedWithinLimits instruction.Sides
+	// proceeds is the claim that moves a lock's cash, once its bond has been repaid.
+	proceeds *instruction.Instruction
 	// settings are the From side's and the To side's.
 	settings [2]setting
 	// unit has its bond's minimum and multiple, as they were when it entered or was matched.
@@ -109,6 +111,11 @@ func (t *trade) sidesOf(member uint64) (sides instruction.Sides) {
 		sides |= instruction.ToSide
 	}
 	return sides & t.agreed()
+}
+
+// names reports whether a member is on one of the trade's sides.
+func (t *trade) names(member uint64) bool {
+	return t.terms().Concerns(member) && (t.terms().Lock == nil || t.terms().Lock.Agent != member)
 }
 
 // isOneMembers reports whether only one member has signed for a trade.

@@ -171,7 +171,7 @@ func (x *Run) payHolder(due entitlement) {
 		x.SetSupply(p.bond, x.Supplies[p.bond].Minus(due.quantity))
 	}
 	paidTo, said := due.Party, instruction.Progress{}
-	if source, _, isPledged := holder.Pledge(); isPledged && proceeds.Kind == instruction.Interest {
+	if source, isSetAside := holder.Source(); isSetAside && proceeds.Kind == instruction.Interest {
 		paidTo.Account, _ = x.Books[due.Member].Accounts.Find(source.ID)
 	}
 	paidTo = x.CashAccountOf(paidTo).For(paidTo)

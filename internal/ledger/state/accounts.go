@@ -11,7 +11,7 @@ func (u *Update) Open(p *Prepared) instruction.Outcome {
 	if refusal != Unrefused {
 		return refusal
 	}
-	opened, refusal := u.ensureOpen(member, p.To.ID)
+	opened, refusal := u.EnsureOpen(member, p.To.ID)
 	if refusal != Unrefused {
 		return refusal
 	}
@@ -21,8 +21,8 @@ func (u *Update) Open(p *Prepared) instruction.Outcome {
 	return instruction.Settled
 }
 
-// ensureOpen opens an account unless it is open, or its member is at its quota.
-func (u *Update) ensureOpen(member uint32, id string) (Party, instruction.Outcome) {
+// EnsureOpen opens an account unless it is open, or its member is at its quota.
+func (u *Update) EnsureOpen(member uint32, id string) (Party, instruction.Outcome) {
 	accounts := &u.Books[member].Accounts
 	if _, open := accounts.Find(id); !open && accounts.Size() >= u.Limits.Accounts {
 		return Party{}, instruction.LimitReached

@@ -77,7 +77,7 @@ func (u *Update) LocateWithdrawal(p *Prepared) (from, to Party, refusal instruct
 	case !u.IsAgentOf(p.To.Member, p.Cash):
 		refusal = instruction.NotPermitted
 	default:
-		to, refusal = u.ensureOpen(agent, p.To.ID)
+		to, refusal = u.EnsureOpen(agent, p.To.ID)
 	}
 	return source.Party(), to, refusal
 }

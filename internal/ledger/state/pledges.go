@@ -25,7 +25,7 @@ func (u *Update) locatePledge(p *Prepared) (from, to Place, refusal instruction.
 	if refusal != Unrefused {
 		return from, to, refusal
 	}
-	pledged, refusal := u.ensureOpen(owner, p.To.ID)
+	pledged, refusal := u.EnsureOpen(owner, p.To.ID)
 	if refusal == Unrefused {
 		u.Pledges.Put([1]uint64{PledgeKey(taker, pledged)}, 1)
 	}

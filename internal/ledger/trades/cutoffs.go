@@ -102,7 +102,7 @@ func (x *Run) postpone(old *trade) bool {
 // followNewHours rolls a trade as new cut-offs come into force, and reports whether it did. One that has entered since has
 // been rolled by them.
 func (x *Run) followNewHours(old *trade) bool {
-	if old.since >= x.Now || old.step == instruction.Unmatched || x.isOverdue(old) {
+	if old.since >= x.Now || old.step == instruction.Unmatched || old.isLocked() || x.isOverdue(old) {
 		return false
 	}
 	t := new(*old)

@@ -22,6 +22,8 @@ type debts struct {
 	unmade sums
 	// purchases is the sum of the members' own.
 	purchases int
+	// locks counts the matched trades with one, and locksOfCash those whose bond has been repaid.
+	locks, locksOfCash int
 	// assets has a short number for each asset's code, so that a position fits in a word.
 	assets hashtable.Table
 	// risks is by member index, and may be shorter than the members.
@@ -92,7 +94,8 @@ func (d *debts) wordOf(key state.PositionKey) uint64 {
 
 // owesAlike reports whether two versions of a trade count the same, as they do after most steps. Either may be nil.
 func owesAlike(old, next *trade) bool {
-	return old == next || old.isOwed() && next.isOwed() && old.total == next.total && old.closing == next.closing && old.wishes == next.wishes
+	return old == next || old.isOwed() && next.isOwed() && old.total == next.total && old.closing == next.closing && old.wishes == next.wishes &&
+		old.seller == next.seller && old.extra().lock == next.extra().lock
 }
 
 func (d *debts) replace(old, next *trade) {

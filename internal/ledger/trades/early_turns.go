@@ -59,7 +59,7 @@ func (x *Run) oldestTransfers() (numbers []uint64) {
 // isImmediateTransfer reports whether an instruction that awaits its turn may end at that.
 func (t *trade) isImmediateTransfer() bool {
 	moves := t.kind == instruction.FOP || t.kind == instruction.DVP || t.kind == instruction.Pay || t.kind.OneSided()
-	return moves && t.immediate && t.held == 0 && !t.isRepo()
+	return moves && t.immediate && t.held == 0 && !t.isRepo() && !t.hasLock()
 }
 
 // transferKey is zero unless a trade is such a one, and waits in room of its own. The trade may be nil.

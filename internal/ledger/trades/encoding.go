@@ -260,7 +260,11 @@ func (d *registerDecoder) side() (t trade) {
 		t = tradeOfSupply(&d.in, body, d.members, d.party(cmp.Or(d.in.From, d.in.To)))
 	} else {
 		t = tradeOf(&d.in, body, state.NameOf(&d.in), d.party(d.in.From), d.party(d.in.To), d.calendar)
-		t.addTaker(&d.in, d.members)
+		if t.addTaker(&d.in, d.members); d.in.Lock != nil && d.in.Kind.Receives() {
+			t.setLock(&d.in, t.seller)
+		} else if d.in.Lock != nil {
+			t.setLock(&d.in, d.party(d.in.From.Locked()))
+		}
 	}
 	d.place(&t.sides[0])
 	return t

@@ -1,6 +1,8 @@
 package trades
 
 import (
+	"slices"
+
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/codec"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
@@ -12,8 +14,9 @@ type extras struct {
 	lot   state.Lot
 	links []link
 	repo  instruction.Repo
-	// repoTimes is a repo's matchedTimes.
-	repoTimes int64
+	lock  *lock
+	// matchedTimes is that of a repo or a trade with a lock.
+	matchedTimes int64
 	// openedIn is the time of the block that told of a repo's opening, or zero in protocol version 2.
 	openedIn int64
 	// claims are the latest market claims that it has raised. Some may have ended. See exemptFromUnreached too.
@@ -54,6 +57,9 @@ func (t *trade) joinExtras(other *extras) {
 	own := t.ownExtras()
 	own.marks, own.noClaims = own.marks+other.marks, own.noClaims && other.noClaims
 	own.releasedWithinLimits |= other.releasedWithinLimits
+	if own.lock != nil {
+		t.buyer = own.lock.vault
+	}
 	for _, l := range other.links {
 		t.addLink(l)
 	}
@@ -114,6 +120,9 @@ func encodeExtras(e codec.Encoder, t *trade) {
 		e.Write(x.inherited.trade[:])
 		e.Numbers(uint64(x.inherited.sides), codec.PackFlags(x.inherited.isReversed))
 	}
+	if t.isLocked() {
+		e.Sized(x.lock.proceeds)
+	}
 	if len(x.signers) > 0 {
 		e.Number(len(x.signers))
 	}
@@ -171,6 +180,14 @@ func decodeExtras(d *registerDecoder, t *trade) {
 	}
 	if inherits {
 		t.ownExtras().inherited = inheritance{instruction.RefKey(d.Take(len(instruction.RefKey{}))), instruction.Sides(d.Number()), d.Number() != 0}
+	}
+	if t.isLocked() && (!t.hasLock() || !t.matched) {
+		d.Fail("a trade without a lock is locked")
+	} else if t.isLocked() {
+		t.becomeLocked()
+		if proceeds := d.Borrow(d.Count(instruction.MaxSize)); len(proceeds) > 0 {
+			t.setProceeds(slices.Clone(proceeds))
+		}
 	}
 	if hasSigners {
 		own := t.ownExtras()

@@ -130,7 +130,7 @@ func (x *Run) settleFunded(old *trade) bool {
 	}
 	t := *old
 	outcome, progress := x.try(&t, t.remaining(), false)
-	if progress.Clock = x.Now; outcome != instruction.Settled && outcome != instruction.RepoOpened {
+	if progress.Clock = x.Now; outcome != instruction.Settled && outcome != instruction.RepoOpened && outcome != instruction.Locked {
 		return false
 	}
 	x.report(old, &t, outcome, progress)

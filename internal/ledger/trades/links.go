@@ -159,7 +159,7 @@ func (x *Run) takeLinks(t *trade, p *state.Prepared, waiting *trade) instruction
 			return instruction.LinkNotOpen
 		case target != nil && uint64(open.User) != p.SendingUser() && !p.Schedule.ToColleague:
 			return instruction.NotPermitted
-		case target != nil && !l.after && len(target.extra().links) >= mostLinks && x.Protocol >= 3:
+		case target != nil && !l.after && (len(target.extra().links) >= mostLinks && x.Protocol >= 3 || target.hasLock()):
 			return instruction.LinksContradict
 		case target == nil || !l.after || !target.closing:
 			t.addLink(l)

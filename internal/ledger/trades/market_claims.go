@@ -77,7 +77,7 @@ func (x *Run) openClaimsOf(t *trade) []instruction.RefKey {
 // raise enters a claim. It goes from the trade's seller to its buyer, unless it is a repo's closing amount. isReversed says
 // that its From is the To of the trade's instruction.
 func (x *Run) raise(claim *instruction.Instruction, of *trade, isReversed bool, links ...link) {
-	from, to := of.seller, of.buyer
+	from, to := of.ends()
 	if isReversed != of.closing {
 		from, to = to, from
 	}

@@ -23,7 +23,11 @@ func (x *Run) Enter(p *state.Prepared, body []byte) instruction.Outcome {
 		return refusal
 	}
 	t := tradeOf(&p.Instruction, body, state.Ref{Key: p.OwnKey}, state.Party{Member: from.Member, Account: from.Account}, state.Party{Member: to.Member, Account: to.Account}, x.Calendar)
-	t.addTaker(&p.Instruction, x.Members)
+	if t.addTaker(&p.Instruction, x.Members); p.Lock != nil {
+		if refusal := x.takeLock(&t, &p.Instruction); refusal != state.Unrefused {
+			return refusal
+		}
+	}
 	if x.Overtaking && x.mayBeRepaid(&t) {
 		return x.enterLater(p, new(t), lot)
 	}
@@ -66,7 +70,7 @@ func (x *Run) enter(p *state.Prepared, t *trade, lot state.Lot, waiting *trade) 
 	t.keepTo(lot)
 	t.revocations = x.revocationsOf(t)
 	switch {
-	case t.hasLinks() && x.contradictsItself(new(*t)):
+	case t.hasLinks() && (t.hasLock() && t.isGrouped() || x.contradictsItself(new(*t))):
 		return instruction.LinksContradict
 	case full && (t.hasLinks() || t.isRepo()):
 		return instruction.TooManyOpen
@@ -122,7 +126,7 @@ func (x *Run) matchFor(in *instruction.Instruction, own *trade) (best *trade) {
 		group = next.group() // The groups that the seek skipped are empty.
 		best = nearer(best, x.matchUnder(own.wanted(first, group), in), in.Amount)
 	}
-	if best != nil && (best.extra().repo != own.extra().repo || best.askedDue != own.askedDue) {
+	if best != nil && (best.extra().repo != own.extra().repo || best.askedDue != own.askedDue || best.lockTerms() != own.lockTerms()) {
 		return nil // Only the digests are the same.
 	}
 	return best

@@ -25,7 +25,7 @@ func (w *wishes) set(sides instruction.Sides, change instruction.Change) {
 }
 
 func (t *trade) mayHaveParts() bool {
-	return t.wait && t.whole.Quantity > 0 && !t.isRepo() && !t.isGrouped()
+	return t.wait && t.whole.Quantity > 0 && !t.isRepo() && !t.isGrouped() && !t.hasLock()
 }
 
 // grantWishes gives a trade the higher priority, and parts if both sides allow them.

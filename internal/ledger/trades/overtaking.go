@@ -98,6 +98,9 @@ func fairShare(wants []int, total int) int {
 // staysFunded reports whether nothing in the backlog can change a funded trade, or make new debts for its positions.
 func (x *Run) staysFunded(t *trade, h Hazards) bool {
 	d := &x.queues.debts
+	if t.hasLock() && x.isEntangled(t) { // What waits may be its agent's.
+		return false
+	}
 	for _, member := range t.members {
 		// What waits may be about this trade, or be a sale that bears claims, or a sweep.
 		if t.sidesOf(member) != 0 && d.risksOf(member).turns > 0 && (x.Protocol < 4 || x.isEntangled(t) || min(h.Record, h.Repayment, h.CutOff) <= x.Now) {

@@ -84,6 +84,9 @@ func (q *Queues) countFlows(f *flows, t *trade, change int) {
 		q.debts.unpressed.offset(from, leg.quantity, -change)
 		q.pressure.note(f, f.in.add(q.debts.wordOf(leg.to), leg.quantity, change))
 	}
+	if t.hasLock() {
+		q.countUnlocking(f, t, change)
+	}
 	if t.isRepo() && !t.closing { // It may open and close within the backlog.
 		closing := *t
 		closing.turnRound()

@@ -25,7 +25,7 @@ func (x *Run) reachOn(key state.PositionKey, isCash bool) (r reach) {
 	sweeps := d.sweeps.Len() > 0 && min(x.Hours().NextCutOff(x.Clock-1), x.NextChangeOfHours(x.Clock-1)) <= x.Now
 	claimed := x.claimable(key.Member, key.Asset)
 	r.byOthers = min(due.Debits[key]+claimed, state.MaxPosition)
-	if due.Currencies[key.Asset] || claimed > 0 || sweeps && d.swept.Get(word) > 0 {
+	if due.Currencies[key.Asset] || claimed > 0 || x.mayUnlockCash() || sweeps && d.swept.Get(word) > 0 {
 		r.brought = state.MaxPosition
 	}
 	if _, paysOut := due.Debits[key]; paysOut && risks.issues > 0 || sweeps && d.sweeps.Get(word) > 0 {
@@ -98,6 +98,11 @@ func (d *debts) countIndirect(t *trade, change int) {
 	if t.kind == instruction.Receive && t.awaitsTurn() {
 		d.risksOf(t.buyer.Member).purchases += change
 		d.purchases += change
+	}
+	if t.hasLock() {
+		if d.locks += change; t.extras.lock.proceeds != nil {
+			d.locksOfCash += change
+		}
 	}
 	for _, member := range t.members {
 		d.risksOf(member).trades += change

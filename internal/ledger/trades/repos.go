@@ -20,14 +20,14 @@ func (t *trade) isRepo() bool { return t.extra().repo != instruction.Repo{} }
 func (t *trade) setRepo(repo instruction.Repo) {
 	digest := sha256.Sum256(wire.AppendUvarints(nil, uint64(t.askedDue), uint64(repo.Due), repo.Amount))
 	own := t.ownExtras()
-	own.repo, own.repoTimes, t.giveUp = repo, int64(binary.BigEndian.Uint64(digest[:])|1<<63), min(t.giveUp, repo.Due-1)
+	own.repo, own.matchedTimes, t.giveUp = repo, int64(binary.BigEndian.Uint64(digest[:])|1<<63), min(t.giveUp, repo.Due-1)
 }
 
-// matchedTimes is the due time that both sides must give. For a repo it is a digest of that and the closing leg, which is
-// no time that any other trade can have.
+// matchedTimes is the due time that both sides must give. For a repo or a lock it is a digest of that and their
+// terms, which is no time that any other trade can have.
 func (t *trade) matchedTimes() int64 {
-	if t.isRepo() {
-		return t.extras.repoTimes
+	if t.extras != nil && t.extras.matchedTimes != 0 {
+		return t.extras.matchedTimes
 	}
 	return t.askedDue
 }
@@ -70,10 +70,10 @@ func (x *Run) isForAnotherLeg(t *trade, request *instruction.Instruction) bool {
 
 // closeInCash follows the ending of a closing leg whose bond has been repaid. Its two claims settle together.
 func (x *Run) closeInCash(leg *trade) {
-	var terms, repayment instruction.Instruction
+	var terms instruction.Instruction
 	_ = terms.ParseBody(leg.sides[0].Body) // It has parsed before.
-	isOfBond := func(body []byte) bool { return repayment.ParseBody(body) == nil && repayment.ISIN == terms.ISIN }
-	if leg.seller == leg.buyer || !slices.ContainsFunc(x.register.repayments, isOfBond) {
+	repayment, found := x.repaymentOf(terms.ISIN)
+	if leg.seller == leg.buyer || !found {
 		return
 	}
 	claims := repayment.ClaimsOnRepo(&terms, x.Now)
@@ -83,4 +83,10 @@ func (x *Run) closeInCash(leg *trade) {
 	}
 	x.raise(&claims[0], leg, true, link{key: claims[1].RefKey()})
 	x.raise(&claims[1], leg, false, link{key: claims[0].RefKey()})
+}
+
+// repaymentOf returns a bond's, if it is among those that the review in hand is for.
+func (x *Run) repaymentOf(isin string) (repayment instruction.Instruction, found bool) {
+	found = slices.ContainsFunc(x.register.repayments, func(body []byte) bool { return repayment.ParseBody(body) == nil && repayment.ISIN == isin })
+	return repayment, found
 }

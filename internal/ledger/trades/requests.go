@@ -130,6 +130,11 @@ func (x *Run) disown(old *trade, revoked instruction.Sides) {
 		x.EmitFor(new(*t.request), instruction.Cancelled, nil)
 		t.cancelling, t.request = 0, nil
 	}
+	if t.isLocked() { // The hold only keeps a payment from starting.
+		t.held |= revoked
+		x.replace(old, t)
+		return
+	}
 	t.leaveQueue()
 	t.disinherit(revoked)
 	t.held, t.step = t.held|revoked, instruction.OnHold

@@ -138,7 +138,7 @@ func (x *Run) retry(old *trade) {
 	}
 	t := *old
 	outcome, progress := x.try(&t, x.deliverable(&t), true)
-	if !outcome.Ended() && outcome != instruction.RepoOpened && outcome != instruction.Failing {
+	if !outcome.Ended() && outcome != instruction.RepoOpened && outcome != instruction.Locked && outcome != instruction.Failing {
 		x.countMiss(&t)
 	}
 	if outcome == t.lacking && (old.step == instruction.AwaitingDate || old.step == instruction.AwaitingLink && !t.wait) {

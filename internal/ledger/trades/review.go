@@ -48,7 +48,9 @@ func (x *Run) review(old *trade) bool {
 		if !x.isRepaid(old) {
 			return false
 		}
-		if x.end(old, instruction.Repaid); old.closing {
+		if old.isLocked() {
+			x.noteRepayment(old)
+		} else if x.end(old, instruction.Repaid); old.closing {
 			x.closeInCash(old)
 		}
 		return true

@@ -97,8 +97,8 @@ func (x *Run) deliverable(t *trade) instruction.Movement {
 	return left
 }
 
-// book adds a part that has just moved to the trade's total, and returns the trade's outcome: Settled, PartlySettled
-// or RepoOpened.
+// book adds a part that has just moved to the trade's total, and returns the trade's outcome: Settled, PartlySettled,
+// RepoOpened or Locked.
 func (x *Run) book(t *trade, part instruction.Movement) (instruction.Outcome, instruction.Progress) {
 	t.total = instruction.Movement{Quantity: t.total.Quantity + part.Quantity, Amount: t.total.Amount + part.Amount}
 	progress := t.progress()
@@ -113,6 +113,8 @@ func (x *Run) book(t *trade, part instruction.Movement) (instruction.Outcome, in
 	case t.total == t.whole && t.isRepo() && !t.closing:
 		x.open(t)
 		return instruction.RepoOpened, progress
+	case t.total == t.whole && t.hasLock():
+		return t.lock()
 	case t.total == t.whole:
 		return instruction.Settled, progress
 	}
@@ -169,6 +171,12 @@ func (x *Run) report(old, t *trade, outcome instruction.Outcome, progress instru
 	case outcome == instruction.RepoOpened:
 		t.request = nil
 		x.replace(old, t)
+	case outcome == instruction.Locked || outcome == instruction.BeingPaid:
+		t.request = nil
+		if x.replace(old, t); request != nil {
+			x.answerRequest(*request, outcome, progress.Clock)
+		}
+		return
 	case !outcome.Ended():
 		x.replace(old, t)
 		return
@@ -197,7 +205,7 @@ func (x *Run) surchargeOf(t *trade) int {
 // succeeded only if the trade was cancelled.
 func (x *Run) answerRequest(request state.OpenInstruction, ending instruction.Outcome, clock int64) {
 	outcome := instruction.NothingToCancel
-	if ending == instruction.Cancelled {
+	if ending == instruction.Cancelled || ending == instruction.Returned {
 		outcome = instruction.Settled
 	}
 	x.EmitFor(&request, outcome, x.Said(instruction.Progress{Clock: clock}))

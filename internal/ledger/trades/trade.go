@@ -225,7 +225,7 @@ func (t *trade) setLapse(calendar genesis.Calendar) {
 	}
 	days, t.lapse = days+t.extra().holidays, t.giveUp
 	// Most trades give up sooner than that, which saves counting the business days.
-	if t.kind != instruction.Sweep && t.kind != instruction.Claim && !t.closing && t.giveUp >= calendar.Start(day+instruction.Date(days)) {
+	if t.kind != instruction.Sweep && t.kind != instruction.Claim && !t.closing && !t.isLocked() && t.giveUp >= calendar.Start(day+instruction.Date(days)) {
 		t.lapse = min(t.giveUp, calendar.Start(calendar.AddBusinessDays(day, days)+1)-1)
 	}
 }

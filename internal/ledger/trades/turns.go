@@ -42,7 +42,7 @@ func namesOf(in *instruction.Instruction) (names [2]instruction.RefKey) {
 }
 
 func isRequest(kind instruction.Kind) bool {
-	return kind == instruction.Hold || kind == instruction.Release || kind == instruction.Cancel || kind == instruction.Modify
+	return kind == instruction.Hold || kind == instruction.Release || kind == instruction.Cancel || kind == instruction.Modify || kind.IsForLock()
 }
 
 func tradeOfRequest(in *instruction.Instruction, body []byte, members *state.Members) trade {
@@ -109,7 +109,7 @@ func (x *Run) isEntangled(t *trade) bool {
 		slices.ContainsFunc(t.instructions(), func(side state.OpenInstruction) bool { return a.hasRef(side.Newest.Key) })
 }
 
-// Request is Hold, Release, Cancel and Modify.
+// Request is Hold, Release, Cancel, Modify, StartPayment and Unlock.
 func (x *Run) Request(p *state.Prepared, body []byte) instruction.Outcome {
 	var lot state.Lot
 	target, _ := x.register.find(instruction.KeyOfRef(p.TargetName()))
@@ -135,13 +135,20 @@ func (x *Run) requestMustWait(p *state.Prepared, target *trade) bool {
 	}
 	sender, _ := x.Members.Index(p.By)
 	hasClosed := target.cutOff != 0 && target.cutOff <= x.Now || x.NextChangeOfHours(x.Clock-1) <= x.Now
-	mayHaveSettled := target.isOwed() && target.due <= x.Now && x.Protocol >= 3
-	return slices.Contains(target.members[:], sender) && (p.Kind == instruction.Modify || mayHaveSettled || x.mayBeRepaid(target) || hasClosed || x.isEntangled(target) || x.IsNamed(p.OwnKey) ||
+	mayHaveSettled := target.isOwed() && target.due <= x.Now && x.Protocol >= 3 && (!target.isLocked() || x.unlockingContests(target))
+	return x.isFor(target, sender) && (p.Kind == instruction.Modify || mayHaveSettled || x.mayBeRepaid(target) || hasClosed || x.isEntangled(target) || x.IsNamed(p.OwnKey) ||
 		len(x.couponsUnreviewed(target)) > 0 || p.Kind == instruction.Release && x.firstHeir(target, instruction.BothSides) != nil)
 }
 
 func (x *Run) request(p *state.Prepared, body []byte, lot state.Lot) instruction.Outcome {
+	if x.queues.debts.locks > 0 {
+		if t := x.lockedTarget(p); t != nil {
+			return x.requestOfLock(p, body, t)
+		}
+	}
 	switch p.Kind {
+	case instruction.StartPayment, instruction.Unlock:
+		return instruction.NotOpen
 	case instruction.Cancel:
 		return x.cancel(p, body)
 	case instruction.Modify:

@@ -168,7 +168,8 @@ func leastRole(in *instruction.Instruction, signer int) instruction.UserRole {
 	case instruction.FOP, instruction.DVP, instruction.Pay, instruction.Deliver, instruction.Receive, instruction.DeliverFree, instruction.ReceiveFree,
 		instruction.Hold, instruction.Release, instruction.Cancel, instruction.Void, instruction.Reserve, instruction.Open,
 		instruction.Issue, instruction.Redeem, instruction.Fund, instruction.Withdraw, instruction.Coupon, instruction.Register,
-		instruction.Modify, instruction.Pledge, instruction.EndPledge, instruction.ShareCash, instruction.AskWithdrawal, instruction.Sweep, instruction.Total:
+		instruction.Modify, instruction.Pledge, instruction.EndPledge, instruction.ShareCash, instruction.AskWithdrawal, instruction.Sweep, instruction.Total,
+		instruction.StartPayment, instruction.Unlock:
 		return instruction.Instructor
 	case instruction.Repay:
 		if signer == 0 {

@@ -116,7 +116,7 @@ func (x *Run) mayActAlone(in *instruction.Instruction, signer *instruction.Signa
 	s := stakeOf(terms, signer.Member)
 	// What a repo's buyer releases may be the closing leg. A backlog may have yet to decide that, so both legs count.
 	s.bonds = s.bonds || s.to && in.Kind == instruction.Release && terms.Schedule.Repo.Due != 0 && x.Protocol >= 3
-	unbounded := terms.Kind == instruction.Claim || (isUnbounded(in.Kind) || terms.Kind == instruction.Sweep) && signer.Member == terms.Sender()
+	unbounded := terms.Kind == instruction.Claim || waivesPayment(in) || (isUnbounded(in.Kind) || terms.Kind == instruction.Sweep) && signer.Member == terms.Sender()
 	switch {
 	case user == nil || user.Role == instruction.Root:
 		return x.register.Policy(signer.Member).Roots == 1 || !s.bonds && !s.cash && !unbounded && !x.changesWhoMayAct(in)
@@ -128,7 +128,7 @@ func (x *Run) mayActAlone(in *instruction.Instruction, signer *instruction.Signa
 		return !unbounded
 	}
 	var extraCash uint64
-	if s.cash && terms.Kind.OneSided() && terms.Schedule.Dated() { // The seller's amount settles.
+	if s.cash && terms.Lock == nil && terms.Kind.OneSided() && terms.Schedule.Dated() { // The seller's amount settles.
 		tolerance := x.Settlement.Tolerance(terms.Currency)
 		extraCash = min(max(tolerance.Small, tolerance.Large), instruction.MaxQuantity)
 	}
@@ -138,7 +138,7 @@ func (x *Run) mayActAlone(in *instruction.Instruction, signer *instruction.Signa
 // isUnbounded reports whether a kind gives more than any limit. The sum of a payout or a sweep isn't known yet, a bond's
 // terms can keep all of it from trading, and a shared account's cash is open to the other's users.
 func isUnbounded(kind instruction.Kind) bool {
-	return kind.IsPayout() || kind == instruction.Sweep || kind == instruction.Register || kind == instruction.ShareCash
+	return kind.IsPayout() || kind == instruction.Sweep || kind == instruction.Register || kind == instruction.ShareCash || kind == instruction.StartPayment
 }
 
 // changesWhoMayAct leaves out the revoking of a user that is no root, which is urgent and gives nobody more.

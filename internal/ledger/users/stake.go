@@ -37,13 +37,13 @@ func stakeOf(in *instruction.Instruction, member uint64) stake {
 		if isFrom && isTo && in.Kind.OneSided() { // Between two of the member's accounts, each side has its own instruction.
 			isFrom, isTo = !in.Kind.Receives(), in.Kind.Receives()
 		}
-		s.from, s.bonds, s.to, s.cash = isFrom, isFrom, isTo, isTo && in.Amount > 0
+		s.from, s.bonds, s.to, s.cash = isFrom, isFrom, isTo, isTo && (in.Amount > 0 || in.Lock != nil)
 		s.closingCash = isFrom && in.Schedule.Repo.Amount > 0
 	case instruction.Open:
 		s.to = true
 	case instruction.Issue, instruction.Fund, instruction.Redeem, instruction.Withdraw:
 		s.from, s.whole, s.bonds, s.cash = in.By != member, in.By == member, in.Quantity > 0, in.Amount > 0
-	case instruction.Coupon, instruction.Repay, instruction.Register, instruction.Total, instruction.Claim:
+	case instruction.Coupon, instruction.Repay, instruction.Register, instruction.Total, instruction.Claim, instruction.StartPayment, instruction.Unlock:
 		s.whole = true
 	}
 	return s
@@ -64,10 +64,18 @@ func forgoneByCancelling(target *instruction.Instruction, member uint64) *instru
 	return nil
 }
 
+// price is the instruction's cash, on the ledger or outside it.
+func (s stake) price() (currency string, amount uint64) {
+	if s.in.Lock != nil {
+		return s.in.Lock.Currency, s.in.Lock.Amount
+	}
+	return s.in.Currency, s.in.Amount
+}
+
 // amount is all the cash that it gives.
 func (s stake) amount() (amount uint64) {
 	if s.cash {
-		amount = s.in.Amount
+		_, amount = s.price()
 	}
 	if s.closingCash {
 		amount += s.in.Schedule.Repo.Amount
@@ -83,7 +91,11 @@ func (s stake) isFreeDeliveryToAnother() bool {
 	if s.in.Kind.IsPledging() {
 		return s.bonds && (s.in.Kind == instruction.Pledge || s.in.To.Member != s.in.By)
 	}
-	return s.from && s.bonds && s.in.Kind.HasTo() && s.in.Amount == 0 && s.in.From.Member != s.in.To.Member
+	return waivesPayment(s.in) || s.from && s.bonds && s.in.Kind.HasTo() && s.in.Amount == 0 && s.in.From.Member != s.in.To.Member
+}
+
+func waivesPayment(in *instruction.Instruction) bool {
+	return in.Kind == instruction.Unlock && in.Secret == nil
 }
 
 // totals are how much a user has given without approval on one day, under each of its limits. They go by the limit's
@@ -131,8 +143,8 @@ func (t *totals) take(s stake, rights *instruction.Rights, today instruction.Dat
 			return false
 		}
 	}
-	if s.amount() > 0 {
-		if cash, fits = t.under(limitOn(rights, s.in.Currency), s.amount()); !fits {
+	if currency, _ := s.price(); s.amount() > 0 {
+		if cash, fits = t.under(limitOn(rights, currency), s.amount()); !fits {
 			return false
 		}
 		t.sums[cash].given += s.amount() + extraCash

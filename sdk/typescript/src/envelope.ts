@@ -2,7 +2,7 @@
 
 import { ctr } from "@noble/ciphers/aes.js";
 import { randomBytes } from "@noble/hashes/utils.js";
-import { type Body, type Signer, encodeBody, encodeSigned, messageOf } from "./instruction.js";
+import { type Body, type Signer, encodeBody, encodeSigned, fieldsOf, messageOf } from "./instruction.js";
 import { PartialTree, hashLeaf } from "./merkle.js";
 import { join, list, saltSize, u8, varint } from "./wire.js";
 
@@ -13,7 +13,7 @@ const maxCount = 4096;
 /** executionCost is in bytes: docs/specification/network.md. */
 function executionCost({ terms }: Body): number {
   if (!terms.schedule && ["FOP", "DVP", "PAY"].includes(terms.kind)) return 48;
-  return ("from" in terms && "to" in terms) || ["CANCEL", "HOLD", "RELEASE", "MODIFY", "VOID", "OPEN"].includes(terms.kind) ? 160 : 1200;
+  return ("from" in terms && "to" in terms && !fieldsOf(terms).lock) || ["CANCEL", "HOLD", "RELEASE", "MODIFY", "VOID", "OPEN"].includes(terms.kind) ? 160 : 1200;
 }
 
 /** seal makes as few envelopes as it can of bodies that all name the same signers, at the same time. The keys are in those signers' order. */

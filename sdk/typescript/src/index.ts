@@ -18,6 +18,7 @@ export {
 } from "./instruction.js";
 export { openKeyFile, signerFromFile, signerFromSeed } from "./keyfile.js";
 export type { OpenTradePage, TradeFilter } from "./listing.js";
+export { type Lock, askAgent } from "./locks.js";
 export type { Archive } from "./nodes.js";
 export type { Detail } from "./page.js";
 export { type Ending, type Outcome, type Receipt, type Step, type StepName, Verifier, moved } from "./receipt.js";

@@ -3,6 +3,7 @@
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { checkCash } from "./cash.js";
 import { checkLinksAndRepo, checkPledging } from "./collateral.js";
+import { type Lock, checkLock, lockCodec } from "./locks.js";
 import { type BondTerms, bondTermsCodec, nameCodec } from "./register.js";
 import { checkAnyAccount, checkAsset, checkISIN, checkRef } from "./names.js";
 import { type Change, type Schedule, changeCodec, checkSchedule, dateCodec, encodeSchedule, maxTime, readSchedule, timeOfDayCodec } from "./schedule.js";
@@ -58,6 +59,10 @@ interface Fields {
   policy: Policy;
   /** The SHA-256 of the terms that are approved. */
   termsHash: Uint8Array;
+  /** Only for a trade that is paid outside the ledger. */
+  lock: Lock;
+  /** Of 32 bytes. An UNLOCK without one is the seller's, and delivers the bonds unpaid. */
+  secret: Uint8Array;
 }
 
 const roles = ["issuer", "cash-agent"] as const;
@@ -105,6 +110,8 @@ const kinds = {
   // Its amount is what stays, and may be 0.
   SWEEP: { byte: 30, fields: ["from", "to", "cash"], signers: ["from"] },
   TOTAL: { byte: 49, fields: ["by", "asset"], signers: ["by"] },
+  START_PAYMENT: { byte: 55, fields: ["by", "target"], signers: ["by"] },
+  UNLOCK: { byte: 56, fields: ["by", "target"], signers: ["by"] },
   APPROVE: { byte: 20, fields: ["by", "target", "termsHash"], signers: ["by"] },
   ADD_USER: { byte: 42, fields: ["by", "key", "rights"], signers: ["by"] },
   REVOKE_USER: { byte: 43, fields: ["by", "version"], signers: ["by"] },
@@ -136,7 +143,7 @@ export type Terms = { [K in Kind]: { kind: K; ref: string; stamp?: bigint; sched
 type Optional<K extends Kind> = K extends keyof typeof extras ? Partial<Pick<Fields, (typeof extras)[K]>> : K extends "END_PLEDGE" ? Partial<Pick<Fields, "securities" | "cash">> : unknown;
 
 /** These kinds may end in one more field. A REGISTER's asset says whether it does, and for the others a bit in the kind's byte. */
-const extras = { REPAY: "otherOperators", ADMIT: "name", SET_CUTOFFS: "cutoffZone", REGISTER: "bondTerms" } as const;
+const extras = { REPAY: "otherOperators", ADMIT: "name", SET_CUTOFFS: "cutoffZone", REGISTER: "bondTerms", DELIVER_FREE: "lock", RECEIVE_FREE: "lock", UNLOCK: "secret" } as const;
 const extraOf = (kind: Kind): keyof Fields | undefined => extras[kind as keyof typeof extras];
 const hasExtra = (terms: Terms): boolean => fieldsOf(terms)[extraOf(terms.kind)!] !== undefined;
 
@@ -273,6 +280,8 @@ const codecs: { [F in keyof Fields]: Codec<Fields[F]> } = {
   rights: rightsCodec,
   policy: policyCodec,
   termsHash: { write: (bytes) => bytes, read: (reader) => reader.hash(), check: ({ length }) => check(length === 32, "termsHash must have 32 bytes") },
+  lock: lockCodec,
+  secret: { write: (bytes) => bytes, read: (reader) => reader.hash(), check: ({ length }) => check(length === 32, "secret must have 32 bytes") },
   serial: member,
   role: {
     write: (role) => u8(roles.indexOf(role) + 1),
@@ -335,13 +344,14 @@ function checkTerms(terms: Terms): void {
   check(isApprovalRef(terms.ref) === (terms.kind === "APPROVE"), "an APPROVE must have a ref of the form ~HEIGHT.!HASH, and no other kind may");
   check(fieldsOf(terms).version !== 0n || terms.kind === "REVOKE_USER", "version must be one more than that of the key that was lost");
   check((terms.stamp ?? 0n) <= maxTime, "stamp must be a time from 1970 to 9999, in milliseconds");
-  if (!isProceeds(terms)) checkPledging(terms, fieldsOf(terms).from, fieldsOf(terms).to);
+  if (!isProceeds(terms) && terms.kind !== "CLAIM") checkPledging(terms, fieldsOf(terms).from, fieldsOf(terms).to);
   // A small holding's proceeds round down to nothing.
   const unpaid = (isProceeds(terms) || terms.kind === "SWEEP") && terms.cash.amount === 0n;
   eachField(unpaid ? { ...terms, cash: { ...terms.cash, amount: 1n } } : terms, (codec, value) => codec.check?.(value));
   if ("record" in terms) checkPayout(terms.record, terms.schedule ?? {});
   if (terms.schedule) checkSchedule(terms.schedule, fieldsOf(terms).securities !== undefined, oneSidedKinds.includes(terms.kind));
   checkCash(terms);
+  checkLock(terms);
   if (terms.schedule) checkLinksAndRepo(terms);
   if (terms.schedule?.commonRef) checkRef(terms.schedule.commonRef, "commonRef");
   const { by, target, subject, otherOperators = [] } = fieldsOf(terms);
@@ -547,7 +557,7 @@ export const readSigners = (reader: Reader, readTime: () => bigint): Body["signa
 export function readTerms(reader: Reader, afterRef?: () => void): Terms {
   const first = reader.u8();
   const kind = kindsByByte.get(first & ~(scheduled | extended));
-  check(kind && (!(first & extended) || kind === "REPAY" || kind === "ADMIT" || kind === "SET_CUTOFFS"), "the instruction's kind is unknown");
+  check(kind && (!(first & extended) || (extraOf(kind) && kind !== "REGISTER")), "the instruction's kind is unknown");
   const ref = reader.text();
   afterRef?.();
   const fields = Object.fromEntries(kinds[kind].fields.map((field) => [field, codecs[field].read(reader)]));

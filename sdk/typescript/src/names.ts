@@ -13,8 +13,8 @@ export function checkAccount(id: string): void {
 
 /** checkAnyAccount is checkAccount, but a pledge account's identifier may be longer. */
 export function checkAnyAccount(id: string): void {
-  const [, source, taker] = (id?.length > 35 && /^(.*)~pledge~(0|[1-9][0-9]{0,19})$/.exec(id)) || [];
-  checkAccount(source && !source.includes("~pledge~") && BigInt(taker) < 2n ** 64n ? source : id);
+  const [, source, taker] = (id?.length > 35 && /^(.*)~pledge~(lock|0|[1-9][0-9]{0,19})$/.exec(id)) || [];
+  checkAccount(source && !source.includes("~pledge~") && (taker === "lock" || BigInt(taker) < 2n ** 64n) ? source : id);
 }
 
 /** What a digit adds to the sum, at an even and at an odd place from the right. */

@@ -12,6 +12,7 @@ import { PartialTree, climb, hashLeaf, readPath } from "./merkle.js";
 import { type Page, openPage } from "./page.js";
 import { type Movement, type Progress, describeLifecycle, describeTime, readProgress, saysMoreThanTime } from "./schedule.js";
 import { describeRights } from "./users.js";
+import { describeLock } from "./locks.js";
 import { Reader, check, equal, fromHex, hash, join, saltSize, sized, startsWith, textOf, toHex, u8 } from "./wire.js";
 
 const outcomes = {
@@ -25,13 +26,14 @@ const outcomes = {
   37: "unknown bond", 38: "unknown currency", 39: "the bond has been repaid", 40: "below the bond's minimum", 41: "not a multiple of the bond's unit", 42: "already registered",
   43: "missed the cut-off", 44: "the day has begun", 45: "the linked instruction is not open", 46: "a linked instruction failed", 47: "the links contradict each other",
   48: "amendment refused", 49: "too many changes at once", 50: "nothing to retract", 51: "no such notice", 52: "the notice has not run out",
+  56: "returned to the seller", 57: "wrong secret", 58: "the bonds are locked",
 } as const;
 
 const steps = {
   128: "unmatched", 129: "awaiting date", 130: "on hold", 131: "awaiting securities", 132: "awaiting cash",
   133: "partly settled", 134: "cancellation requested", 135: "awaiting approval",
   136: "failing for lack of securities", 137: "failing for lack of cash", 138: "failing", 139: "awaiting a linked trade", 140: "repo opened",
-  141: "standing", 142: "swept", 143: "awaiting its turn", 144: "paying",
+  141: "standing", 142: "swept", 143: "awaiting its turn", 144: "paying", 145: "locked", 146: "being paid",
 } as const;
 
 /** An Outcome is how an instruction ended. */
@@ -230,7 +232,7 @@ const inWords = (values: object): Record<string, string> =>
 /** describeTerms names the terms as a receipt's file does. */
 export function describeTerms(terms: Terms, progress?: Progress): Record<string, string> {
   const { from, to, securities, cash, target, subject, otherOperators, key, bic, unsolicited, record, until, version, serial, role, asset, amendment } = fieldsOf(terms);
-  const { rights, policy, termsHash, name, bondTerms, date, dvpCutoff, fopCutoff, cutoffZone, change } = fieldsOf(terms);
+  const { rights, policy, termsHash, name, bondTerms, date, dvpCutoff, fopCutoff, cutoffZone, change, lock, secret } = fieldsOf(terms);
   const { faceDecimals, ...bond }: Partial<BondTerms> = bondTerms ?? {};
   return inWords({
     kind: terms.kind, sender: sender(terms), ref: terms.ref,
@@ -238,7 +240,7 @@ export function describeTerms(terms: Terms, progress?: Progress): Record<string,
     ...securities, ...cash, ...(typeof target === "object" ? { target: target.ref, target_sender: target.sender, closing_leg: target.closingLeg } : { target }),
     subject, other_operators: otherOperators?.join(" "), key: key && toHex(key), bic: bic || undefined, version, serial, role, asset, amendment: amendment && toHex(amendment),
     name, ...bond, face_decimals: faceDecimals || undefined, date, dvp_cutoff: dvpCutoff, fop_cutoff: fopCutoff, cutoff_zone: cutoffZone, ...change,
-    ...describeLifecycle(terms.schedule, progress),
+    ...describeLock(lock), secret: secret && toHex(secret), ...describeLifecycle(terms.schedule, progress),
     unsolicited, record: describeTime(record), until: describeTime(until),
     ...(rights && describeRights(key!, rights)), roots: policy?.roots, approve_free_deliveries: policy?.approveFreeDeliveries, terms_hash: termsHash && toHex(termsHash),
   });

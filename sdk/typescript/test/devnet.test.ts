@@ -1,9 +1,9 @@
 import assert from "node:assert/strict";
 import { ed25519 } from "@noble/curves/ed25519.js";
-import { execFileSync, spawnSync } from "node:child_process";
+import { execFileSync, spawn, spawnSync } from "node:child_process";
 import { readFileSync, writeFileSync } from "node:fs";
 import { test } from "node:test";
-import { Client, type Ending, Invalid, type OpenTrade, Rejected, type Step, type Terms, Undecided, Verifier, openKeyFile, relayNodes, sign, signerFromFile, signerFromSeed, verifyAuthorisation, verifyStatement } from "../src/index.js";
+import { Client, type Ending, Invalid, type OpenTrade, Rejected, type Step, type Terms, Undecided, Verifier, askAgent, openKeyFile, relayNodes, sign, signerFromFile, signerFromSeed, verifyAuthorisation, verifyStatement } from "../src/index.js";
 import { loadVerifier, observerNumber, pinnedPost } from "../src/pinned.js";
 import { Devnet, program, trade } from "./devnet.js";
 import { genesis as otherGenesis, inRepository } from "./files.js";
@@ -42,6 +42,28 @@ test("on a real network", { timeout: 180_000 }, async (t) => {
     assert.equal((await client.submit(await devnet.sign({ kind: "RELEASE", ref: "D-2", by: 1n, target: "D-1" }, 1))).outcome, "settled");
     const { outcome, block, progress } = await ending;
     assert.deepEqual([outcome, block.timeMs >= schedule.due, progress?.moved.quantity], ["settled", true, 5n]);
+  });
+
+  await t.test("an agent pays for locked bonds, and Go verifies the receipt's file", async () => {
+    writeFileSync(`${devnet.directory}/accounts.csv`, "member,account,key\n1,3/1,\n2,4/1,members/4.key\n");
+    const flags = "agent agent --key members/3.key --accounts accounts.csv --cash-genesis genesis.json --listen 127.0.0.1:0";
+    const agent = spawn(program, flags.split(" "), { cwd: devnet.directory });
+    try {
+      let log = "";
+      const url = await new Promise<string>((resolve) => agent.stderr.on("data", (chunk) => /http:\S+\s/.exec((log += chunk))?.forEach((found) => resolve(found.trim()))));
+      const deal = { from: { member: 1n, account: "1" }, to: { member: 2n, account: "1" }, securities: { isin: "XS0000000017", quantity: 1n } };
+      const lock = await askAgent(url, { ...deal, commonRef: "L" }, { agent: 3n, currency: "USD", amount: 7n });
+      const sides = (["DELIVER_FREE", "RECEIVE_FREE"] as const).map((kind, i) => devnet.sign({ kind, ref: "L-1", ...deal, lock, schedule: { commonRef: "L" } }, 1 + i));
+      for (const { outcome, file } of await Promise.all(sides.map(async (side) => client.submit(await side)))) {
+        assert.deepEqual([outcome, file.outside_amount], ["settled", "7"]);
+        devnet.verify(file);
+      }
+      const late = await client.submit(await devnet.sign({ kind: "UNLOCK", ref: "L-2", by: 1n, target: "L-1", secret: lock.returnHash }, 1));
+      assert.equal(late.outcome, "not open");
+      devnet.verify(late.file);
+    } finally {
+      agent.kill();
+    }
   });
 
   await t.test("an account is opened and paid, and pays a coupon", async () => {
