@@ -1,8 +1,8 @@
 // Package hashqueue works out the SHA-256 of many short messages together. The digests are those of crypto/sha256.
 //
 // One message keeps a processor waiting on itself, since each round needs the one before. With AVX-512, sixteen of the
-// same length go through the rounds side by side, in under half the time each. Elsewhere they are hashed one by one.
-// journal/hot-path.md has the figures, and why no library does this for us.
+// same length go through the rounds side by side, in under half the time each. With only the SHA extensions, two do.
+// Elsewhere they are hashed one by one. journal/hot-path.md has the figures, and why no library does this for us.
 package hashqueue
 
 import (
@@ -36,11 +36,13 @@ type Queue struct {
 
 // A rack has messages that take the same number of blocks, each with its padding.
 type rack struct {
-	messages [lanes][mostBlocks * blockSize]byte
+	messages [lanes]message
 	sizes    [lanes]int
 	digests  [lanes]*Digest
 	count    int
 }
+
+type message = [mostBlocks * blockSize]byte
 
 var queues = sync.Pool{New: func() any { return new(Queue) }}
 
@@ -92,15 +94,21 @@ func (q *Queue) Flush() {
 }
 
 func (r *rack) hash(blocks int) {
-	if r.count < fewestTogether || !hasLanes {
-		for lane, digest := range r.digests[:r.count] {
-			*digest = sha256.Sum256(r.messages[lane][:r.sizes[lane]])
-		}
-	} else {
+	switch {
+	case hasLanes && r.count >= fewestTogether:
 		var digests [lanes][blockSize]byte
 		hashLanes(&digests, &r.messages, blocks)
 		for lane, digest := range r.digests[:r.count] {
 			*digest = Digest(digests[lane][:])
+		}
+	case hasPairs:
+		for lane := 0; lane < r.count; lane += 2 {
+			other := min(lane+1, r.count-1) // One that is left over pairs with itself.
+			hashPair(r.digests[lane], r.digests[other], &r.messages[lane], &r.messages[other], blocks)
+		}
+	default:
+		for lane, digest := range r.digests[:r.count] {
+			*digest = sha256.Sum256(r.messages[lane][:r.sizes[lane]])
 		}
 	}
 	r.count, r.digests = 0, [lanes]*Digest{}

@@ -9,8 +9,9 @@ import (
 )
 
 func TestDigestsAreThoseOfTheStandardLibrary(t *testing.T) {
-	defer func(had bool) { hasLanes = had }(hasLanes)
-	for _, hasLanes = range []bool{hasLanes, false} {
+	defer func(lanes, pairs bool) { hasLanes, hasPairs = lanes, pairs }(hasLanes, hasPairs)
+	for _, has := range [][2]bool{{hasLanes, hasPairs}, {false, hasPairs}, {}} {
+		hasLanes, hasPairs = has[0], has[1]
 		source := rand.NewChaCha8([32]byte{})
 		random := rand.New(source)
 		for round := range 2000 {
@@ -28,7 +29,7 @@ func TestDigestsAreThoseOfTheStandardLibrary(t *testing.T) {
 			q.Close()
 			for i, message := range messages {
 				if digests[i] != sha256.Sum256(message) {
-					t.Fatalf("lanes %v: message %d of %d, of %d bytes, has the wrong digest", hasLanes, i, len(messages), len(message))
+					t.Fatalf("lanes and pairs %v: message %d of %d, of %d bytes, has the wrong digest", has, i, len(messages), len(message))
 				}
 			}
 		}

@@ -6,15 +6,28 @@ import "golang.org/x/sys/cpu"
 
 var hasLanes = cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW
 
+// hasPairs is for the SHA extensions, which package cpu doesn't report. A processor with AVX2 has extendedFeatures.
+var hasPairs = cpu.X86.HasAVX2 && extendedFeatures()>>29&1 == 1
+
+// extendedFeatures returns EBX of CPUID's leaf 7.
+func extendedFeatures() uint32
+
+// hashPair hashes so many blocks of two padded messages.
+//
+//go:noescape
+func hashPair(firstDigest, secondDigest *Digest, first, second *message, blocks int)
+
 // hashLanes hashes so many blocks of each padded message. Each digest is at the start of its row.
 //
 //go:noescape
-func hashLanes(digests *[lanes][blockSize]byte, messages *[lanes][mostBlocks * blockSize]byte, blocks int)
+func hashLanes(digests *[lanes][blockSize]byte, messages *[lanes]message, blocks int)
 
-// tables are what hashLanes reads. The first two are from FIPS 180-4, sections 4.2.2 and 5.3.3.
+// tables are what the assembly reads. The first two are from FIPS 180-4, sections 4.2.2 and 5.3.3.
 type tables struct {
 	rounds  [64]uint32
 	initial [8]uint32
+	// paired is initial in the order of the SHA extensions.
+	paired [8]uint32
 	// swap reverses the bytes of each word. low and high interleave the lower and the upper halves of two rows.
 	swap      [16]byte
 	low, high [lanes]uint32
@@ -33,6 +46,7 @@ var constants = tables{
 		0x748f82ee, 0x78a5636f, 0x84c87814, 0x8cc70208, 0x90befffa, 0xa4506ceb, 0xbef9a3f7, 0xc67178f2,
 	},
 	initial: [8]uint32{0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab, 0x5be0cd19},
+	paired:  [8]uint32{0x9b05688c, 0x510e527f, 0xbb67ae85, 0x6a09e667, 0x5be0cd19, 0x1f83d9ab, 0xa54ff53a, 0x3c6ef372},
 	swap:    [16]byte{3, 2, 1, 0, 7, 6, 5, 4, 11, 10, 9, 8, 15, 14, 13, 12},
 	low:     [lanes]uint32{0, 16, 1, 17, 2, 18, 3, 19, 4, 20, 5, 21, 6, 22, 7, 23},
 	high:    [lanes]uint32{8, 24, 9, 25, 10, 26, 11, 27, 12, 28, 13, 29, 14, 30, 15, 31},

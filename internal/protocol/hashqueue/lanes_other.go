@@ -2,8 +2,10 @@
 
 package hashqueue
 
-var hasLanes = false
+var hasLanes, hasPairs = false, false
 
-func hashLanes(*[lanes][blockSize]byte, *[lanes][mostBlocks * blockSize]byte, int) {
+func hashPair(_, _ *Digest, _, _ *message, _ int) { panic("hashqueue: this build has no pairs") }
+
+func hashLanes(*[lanes][blockSize]byte, *[lanes]message, int) {
 	panic("hashqueue: this build has no lanes")
 }
