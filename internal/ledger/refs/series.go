@@ -1,9 +1,9 @@
 package refs
 
 import (
+	"encoding/binary"
 	"math/bits"
 	"slices"
-	"sort"
 	"strings"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -26,8 +26,14 @@ func isRanked(name Name) bool {
 // The stem of "B2-004711-A" is "B2-".
 func stemOf(ref string) string {
 	var runs uint64 // Bit i says that a run of digits begins at byte i. Each pass below asks for one digit more.
-	for i := len(ref) - 1; i >= 0; i-- {
-		runs = runs<<1 | (uint64(ref[i]-'0')-10)>>63 // A branch would be guessed wrongly all through a UUID.
+	if len(ref) < 8 {
+		var text [8]byte
+		copy(text[:], ref)
+		runs = digitsIn(text[:])
+	}
+	for at := 0; len(ref) >= 8 && at < len(ref); at += 8 { // A branch for each byte would be guessed wrongly all through a UUID.
+		first := min(at, len(ref)-8)
+		runs |= digitsIn([]byte(ref[first:first+8])) << first
 	}
 	if runs == 0 {
 		return ""
@@ -36,6 +42,13 @@ func stemOf(ref string) string {
 		runs &= runs >> 1
 	}
 	return ref[:bits.TrailingZeros64(runs)]
+}
+
+// digitsIn has a bit for each of eight bytes that is a digit.
+func digitsIn(text []byte) uint64 {
+	const ones, tops = 0x0101010101010101, 0x8080808080808080
+	word := binary.LittleEndian.Uint64(text) ^ '0'*ones
+	return (tops &^ (word&^tops + (0x80-10)*ones | word)) >> 7 * 0x0102040810204080 >> 56
 }
 
 // A series is the refs of one sender that have one length and one stem. Its high byte is the length, and its low byte
@@ -92,7 +105,10 @@ func (t *top) ref() []byte { return t.text[:t.series.length()] }
 type tops []top
 
 func (t tops) search(of series) (at int, found bool) {
-	return sort.Find(len(t), func(i int) int { return int(of) - int(t[i].series) })
+	for size := len(t); size > 0; size /= 2 {
+		at += (size + 1) / 2 & ((int(t[at+(size-1)/2].series) - int(of)) >> 31)
+	}
+	return at, at < len(t) && t[at].series == of
 }
 
 // reaches reports whether a ref is at or below the top of its series.

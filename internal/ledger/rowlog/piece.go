@@ -7,6 +7,7 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/tidewater-clearing/tidewater/internal/ledger/codec"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/merkle"
@@ -92,20 +93,20 @@ func Join(pieces []Piece, fetch Fetch) (data []byte, _ error) {
 // and its value. It yields each piece's keys with its bytes, which are the caller's to keep.
 func Pack(rows Rows) iter.Seq2[Span, []byte] {
 	return func(yield func(Span, []byte) bool) {
-		var data []byte
+		room := packingRooms.Get().(*packingRoom)
+		defer packingRooms.Put(room)
 		var keys Span
+		data := room[:0]
 		for key, value := range rows {
 			if len(data) == 0 {
 				keys = Span{First: key}
-			} else if len(data) > PieceSize/32 && cap(data) < PieceSize {
-				data = append(make([]byte, 0, 1<<20), data...) // By itself it would grow in 14 more steps.
 			}
-			data = append(binary.AppendUvarint(binary.AppendUvarint(data, key-keys.Last), uint64(len(value))), value...)
+			data = append(binary.AppendUvarint(wire.AppendUvarint(data, key-keys.Last), uint64(len(value))), value...)
 			if keys.Last = key; len(data) >= PieceSize {
-				if !yield(keys, data) {
+				if !yield(keys, slices.Clone(data)) {
 					return
 				}
-				data = nil
+				data = room[:0]
 			}
 		}
 		if len(data) > 0 {
@@ -113,6 +114,11 @@ func Pack(rows Rows) iter.Seq2[Span, []byte] {
 		}
 	}
 }
+
+// A packingRoom is where a piece grows. Most are far smaller.
+type packingRoom [1 << 20]byte
+
+var packingRooms = sync.Pool{New: func() any { return new(packingRoom) }}
 
 func piecesOf(rows Rows, keep Keep) (pieces []Piece) {
 	for keys, data := range Pack(rows) {

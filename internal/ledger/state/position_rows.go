@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"math/bits"
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/internal/ledger/codec"
@@ -24,7 +25,7 @@ func AppendQuantity(out []byte, quantity uint64) []byte {
 	if quantity == 0 {
 		return out
 	}
-	return binary.AppendUvarint(out, quantity)
+	return wire.AppendUvarint(out, quantity)
 }
 
 // ReadQuantity is the reverse of AppendQuantity.
@@ -40,53 +41,76 @@ func ReadQuantity(value []byte) (uint64, error) {
 // ended as it began, so the rows also bring on a ledger that is at any of the blocks between.
 func WrittenPositions(logs []UndoLog) rowlog.Rows {
 	return func(yield func(uint64, []byte) bool) {
-		count := 0
-		for i := range logs {
-			count += len(logs[i].changes)
-		}
-		written := make([]figured, 0, count)
-		for i := range logs {
-			for _, c := range logs[i].changes {
-				written = append(written, figured{c.at, c.after})
-			}
-		}
-		written = sortedStably(written)
 		var room [binary.MaxVarintLen64]byte
-		for i, w := range written {
-			if (i+1 == count || written[i+1].at != w.at) && !yield(uint64(w.at), AppendQuantity(room[:0], w.quantity)) {
-				return
+		var sorter figureSorter
+		for _, written := range writtenByMember(logs) {
+			written = sorter.sort(written)
+			for i, w := range written {
+				if (i+1 == len(written) || written[i+1].at != w.at) && !yield(uint64(w.at), AppendQuantity(room[:0], w.quantity)) {
+					return
+				}
 			}
 		}
 	}
 }
 
-// sortedStably sorts by figure. For a busy checkpoint's 400,000 a radix sort takes a fifth of the library's time.
-func sortedStably(all []figured) []figured {
-	const digitBits, digits = 11, 1 << 11
-	if len(all) < digits/8 {
+// writtenByMember returns each member's writes, oldest first. Those of one member can be sorted within the processor's cache.
+func writtenByMember(logs []UndoLog) [][]figured {
+	var counts []int
+	total := 0
+	for i := range logs {
+		counts, total = append(counts, make([]int, max(len(logs[i].newest)-len(counts), 0))...), total+len(logs[i].changes)
+		for j := range logs[i].changes {
+			counts[logs[i].changes[j].at.Place().Member]++
+		}
+	}
+	lists, room := make([][]figured, len(counts)), make([]figured, total)
+	for member, count := range counts {
+		lists[member], room = room[:0:count], room[count:]
+	}
+	for i := range logs {
+		for j := range logs[i].changes {
+			c := &logs[i].changes[j]
+			list := &lists[c.at.Place().Member]
+			*list = append(*list, figured{c.at, c.after})
+		}
+	}
+	return lists
+}
+
+// A figureSorter sorts stably, by radix, in a fifth of the library's time. It keeps its memory for the next list.
+type figureSorter struct{ spare []figured }
+
+// sort spoils the list. Its result lasts until the next call.
+func (s *figureSorter) sort(all []figured) []figured {
+	const fewest, mostBits = 48, 11
+	if len(all) < fewest {
 		slices.SortStableFunc(all, func(a, b figured) int { return cmp.Compare(a.at, b.at) })
 		return all
 	}
-	var used Figure
+	var varying uint64
 	for i := range all {
-		used |= all[i].at
+		varying |= uint64(all[i].at ^ all[0].at)
 	}
-	spare := make([]figured, len(all))
-	for shift := 0; used>>shift != 0; shift += digitBits {
-		var next [digits]int32
+	s.spare = slices.Grow(s.spare[:0], len(all))
+	spare, mask := s.spare[:len(all)], uint64(1)<<min(bits.Len(uint(len(all))), mostBits)-1
+	for varying != 0 {
+		var next [1 << mostBits]int32
+		shift := bits.TrailingZeros64(varying) & 63
+		placeOf := func(at Figure) *int32 { return &next[uint64(at)>>shift&mask%(1<<mostBits)] }
 		for i := range all {
-			next[all[i].at>>shift%digits]++
+			*placeOf(all[i].at)++
 		}
 		var sum int32
-		for digit, count := range &next {
+		for digit, count := range next[:mask+1] {
 			next[digit], sum = sum, sum+count
 		}
 		for _, each := range all {
-			place := &next[each.at>>shift%digits]
+			place := placeOf(each.at)
 			spare[*place] = each
 			*place++
 		}
-		all, spare = spare, all
+		all, spare, varying = spare, all, varying&^(mask<<shift)
 	}
 	return all
 }
@@ -104,7 +128,7 @@ func Overwritten(member uint32, within Span, logs []UndoLog) EarlierPositions {
 			}
 		}
 	}
-	return sortedStably(earlier)
+	return new(figureSorter).sort(earlier)
 }
 
 // Overlay appends the entries as they were earlier, given the present ones.

@@ -22,7 +22,8 @@ func (x *Run) Enter(p *state.Prepared, body []byte) instruction.Outcome {
 	if refusal != state.Unrefused {
 		return refusal
 	}
-	t := tradeOf(&p.Instruction, body, state.Ref{Key: p.OwnKey}, state.Party{Member: from.Member, Account: from.Account}, state.Party{Member: to.Member, Account: to.Account}, x.Calendar)
+	var t trade
+	t.fill(&p.Instruction, body, &state.Ref{Key: p.OwnKey}, from.Party(), to.Party(), &x.Calendar)
 	if t.addTaker(&p.Instruction, x.Members); p.Lock != nil {
 		if refusal := x.takeLock(&t, &p.Instruction); refusal != state.Unrefused {
 			return refusal
@@ -55,7 +56,11 @@ func (x *Run) enter(p *state.Prepared, t *trade, lot state.Lot, waiting *trade) 
 	full := other == nil && (waiting == nil || waiting.isAside()) && !x.findRoom(t)
 	switch {
 	case other != nil:
-		*t = joined(t, other)
+		if t.agreed == instruction.ToSide {
+			*t = joined(t, other)
+		} else {
+			t.join(other)
+		}
 		t.step, t.borrowed = 0, other.borrowed
 	case p.Kind.OneSided():
 		t.step = instruction.Unmatched
@@ -76,7 +81,7 @@ func (x *Run) enter(p *state.Prepared, t *trade, lot state.Lot, waiting *trade) 
 		return instruction.TooManyOpen
 	}
 	t.followed = t.followed || t.isGrouped()
-	t.setDay(x.Calendar.DateAt(max(t.due, x.Now)), x.Calendar)
+	x.setFirstDay(t)
 	outcome, moved := x.advance(t)
 	switch {
 	case waiting != nil && other != nil:
@@ -114,7 +119,7 @@ func (x *Run) matchFor(in *instruction.Instruction, own *trade) (best *trade) {
 	}
 	like := x.queues.unmatched.like(first)
 	if like.first != nil {
-		if t := like.first.unpack(&x.otherSide); t.hasTerms(own.wanted(first, t.optional.given())) && x.isSought(t) {
+		if t := like.first.unpack(&x.otherSide); t.isOtherSideOf(own, &first) && x.isSought(t) {
 			best = x.ifTolerated(t, in)
 		}
 	}

@@ -33,14 +33,14 @@ const (
 // optionalTerms has a digest of each term, or zero for one that is not given.
 type optionalTerms [optionalCount]uint64
 
-func optionalTermsOf(matching instruction.Matching) (digests optionalTerms) {
+// fill takes terms that are zero.
+func (o *optionalTerms) fill(matching *instruction.Matching) {
 	for i, term := range matching.Terms() {
 		if term != "" {
 			// Turning each differently keeps two equal terms from cancelling out in a combined digest.
-			digests[i] = max(bits.RotateLeft64(xxhash.Sum64String(term), 21*i)>>optionalCount, 1)
+			o[i] = max(bits.RotateLeft64(xxhash.Sum64String(term), 21*i)>>optionalCount, 1)
 		}
 	}
-	return digests
 }
 
 func (o *optionalTerms) given() (terms termSet) {
@@ -67,21 +67,13 @@ type matchKey [8]uint64
 
 // matchKey returns the first possible key of one side of this trade.
 func (t *trade) matchKey(side instruction.Kind) matchKey {
-	return mandatoryTerms{side, t.seller, t.buyer, t.bond, t.cash, t.whole.Quantity, t.traded, t.matchedTimes()}.key()
+	return firstKey(side, t.seller, t.buyer, t.bond, t.cash, t.whole.Quantity, t.traded, t.matchedTimes())
 }
 
-// mandatoryTerms are those that two sides must share, with the kind of one of them.
-type mandatoryTerms struct {
-	side                 instruction.Kind
-	seller, buyer        state.Party
-	bond, cash, quantity uint64
-	traded               uint32
-	due                  int64
-}
-
-func (m mandatoryTerms) key() matchKey {
+// firstKey takes the terms that two sides must share, with the kind of one of them.
+func firstKey(side instruction.Kind, seller, buyer state.Party, bond, cash, quantity uint64, traded uint32, due int64) matchKey {
 	// A party takes 40 bits, a currency 16 and a date 22.
-	return matchKey{m.seller.Word()<<24 | m.cash<<8 | uint64(m.side), m.buyer.Word()<<24 | uint64(m.traded), m.bond, m.quantity, uint64(m.due)}
+	return matchKey{seller.Word()<<24 | cash<<8 | uint64(side), buyer.Word()<<24 | uint64(traded), bond, quantity, uint64(due)}
 }
 
 // matchKeys yields all the keys of an unmatched trade.
@@ -99,14 +91,18 @@ func (t *trade) wanted(first matchKey, group termSet) matchKey {
 	return first.in(group, t.optional.digest(group)).with(t.whole.Amount, 0)
 }
 
-// hasTerms reports whether one of an unmatched trade's keys has the wanted terms.
-func (t *trade) hasTerms(wanted matchKey) bool {
-	for key := range t.matchKeys {
-		if key.terms() == wanted.terms() {
-			return true
+// isOtherSideOf reports whether an unmatched trade has the terms that another's other side must, given that side's first key.
+func (t *trade) isOtherSideOf(own *trade, first *matchKey) bool {
+	if key := t.matchKey(t.kind); (key[0]^first[0])|(key[1]^first[1])|(key[2]^first[2])|(key[3]^first[3])|(key[4]^first[4]) != 0 {
+		return false
+	}
+	group := t.optional.given()
+	wanted := own.optional.digest(group)
+	for subset := group; ; subset = (subset - 1) & group {
+		if found := t.optional.digest(subset) == wanted; found || subset == 0 {
+			return found
 		}
 	}
-	return false
 }
 
 func (k matchKey) mandatory() [5]uint64 { return [5]uint64(k[:5]) }

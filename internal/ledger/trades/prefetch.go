@@ -45,7 +45,7 @@ func (x *Run) Reach(p *state.Prepared) {
 
 // guessedTerms returns the hash of the mandatory terms of one side of an instruction's trade.
 func guessedTerms(p *state.Prepared, side instruction.Kind) uint64 {
-	return new(mandatoryTerms{side, p.FromGuess.Party, p.ToGuess.Party, p.Bond, p.Cash, p.Quantity, uint32(p.Schedule.Traded), p.Schedule.Due}.key()).hash()
+	return new(firstKey(side, p.FromGuess.Party, p.ToGuess.Party, p.Bond, p.Cash, p.Quantity, uint32(p.Schedule.Traded), p.Schedule.Due)).hash()
 }
 
 // stepsApart is how many trades of a list are seen to while the memory that one has asked for arrives.

@@ -161,13 +161,20 @@ type queueKeys struct {
 	otherLeg otherLegKey
 }
 
+var noKeys queueKeys
+
+func (f filing) alarmKey() alarmKey {
+	if f.trade == nil || f.deferredTo != 0 || f.step == instruction.AwaitingDate {
+		return alarmKey{}
+	}
+	return alarmKey{uint64(min(cmp.Or(f.wakes, max(f.lapse+1, 0)), cmp.Or(f.cutOff, math.MaxInt64))), f.number}
+}
+
 func (f filing) keys() (keys queueKeys) {
-	switch {
+	switch keys.alarm = f.alarmKey(); {
 	case f.trade == nil || f.deferredTo != 0:
 		return keys
-	case f.step != instruction.AwaitingDate:
-		keys.alarm = alarmKey{uint64(min(cmp.Or(f.wakes, max(f.lapse+1, 0)), cmp.Or(f.cutOff, math.MaxInt64))), f.number}
-	case !f.admitted:
+	case f.step == instruction.AwaitingDate && !f.admitted:
 		return queueKeys{dated: f.datedKey()}
 	}
 	if f.fresh {
@@ -187,11 +194,11 @@ func (f filing) keys() (keys queueKeys) {
 }
 
 func (q *Queues) replace(old, next filing) {
-	was, is := old.keys(), next.keys()
-	if q.alarms.rekey(was.alarm, is.alarm); old.isAtMostSide() && next.isAtMostSide() {
-		q.replaceSide(old, next, &was, &is)
+	if q.alarms.rekey(old.alarmKey(), next.alarmKey()); old.isAtMostSide() && next.isAtMostSide() {
+		q.replaceSide(old, next, &noKeys, &noKeys)
 		return
 	}
+	was, is := old.keys(), next.keys()
 	rekey(&q.otherLegs, was.otherLeg, is.otherLeg)
 	if rekey(&q.short, was.short, is.short) {
 		q.noteLacked(is.short)

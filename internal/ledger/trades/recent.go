@@ -82,14 +82,13 @@ func (x *Run) hasJustSettled(key instruction.RefKey, user uint64) bool {
 
 func (r *recent) encode(e codec.Encoder) {
 	e.Number(len(r.settlements))
-	var word [8]byte
-	var before int64
+	e.Grow((8 + 2) * len(r.settlements))
+	out, before := e.AvailableBuffer(), int64(0)
 	for _, s := range r.settlements {
-		binary.BigEndian.PutUint64(word[:], s.word)
-		e.Write(word[:])
-		e.Numbers(uint64(s.since ^ before)) // Times that are near differ in their last bits.
+		out = binary.AppendUvarint(binary.BigEndian.AppendUint64(out, s.word), uint64(s.since^before)) // Times that are near differ in their last bits.
 		before = s.since
 	}
+	e.Write(out)
 }
 
 func (r *recent) decode(d *codec.Decoder) {

@@ -118,13 +118,22 @@ type movement struct {
 }
 
 // tradeOf returns the trade of a single instruction, whose accounts are known. It shares the body.
-func tradeOf(in *instruction.Instruction, body []byte, name state.Ref, from, to state.Party, calendar genesis.Calendar) trade {
-	s := in.Schedule
-	t := trade{kind: in.Kind, traded: uint32(s.Traded), askedDue: s.Due, optional: optionalTermsOf(s.Matching),
-		seller: from, buyer: to, bond: state.AssetCode(in.ISIN), cash: state.AssetCode(in.Currency), members: [2]uint32{from.Member, to.Member},
-		whole: instruction.Movement{Quantity: in.Quantity, Amount: in.Amount}, due: state.OnBusinessDay(s.Due, calendar), giveUp: cmp.Or(s.GiveUp, math.MaxInt64),
-		agreed: instruction.FromSide, priority: s.Priority, wait: s.Wait, partial: s.Partial && from != to,
-		immediate: s.Due == 0 && s.GiveUp == 0 && !s.Wait}
+func tradeOf(in *instruction.Instruction, body []byte, name state.Ref, from, to state.Party, calendar genesis.Calendar) (t trade) {
+	t.fill(in, body, &name, from, to, &calendar)
+	return t
+}
+
+// fill is tradeOf, for a trade that is zero. To copy what has just been written would wait for all earlier writes to reach the cache.
+func (t *trade) fill(in *instruction.Instruction, body []byte, name *state.Ref, from, to state.Party, calendar *genesis.Calendar) {
+	s := &in.Schedule
+	t.kind, t.traded, t.askedDue, t.giveUp = in.Kind, uint32(s.Traded), s.Due, cmp.Or(s.GiveUp, math.MaxInt64)
+	t.seller, t.buyer, t.members[0], t.members[1] = from, to, from.Member, to.Member
+	t.bond, t.cash, t.whole.Quantity, t.whole.Amount = state.AssetCode(in.ISIN), state.AssetCode(in.Currency), in.Quantity, in.Amount
+	t.agreed, t.priority, t.wait, t.partial = instruction.FromSide, s.Priority, s.Wait, s.Partial && from != to
+	if t.immediate = s.Due == 0 && s.GiveUp == 0 && !s.Wait; s.Due != 0 {
+		t.due = state.OnBusinessDay(s.Due, *calendar)
+	}
+	t.optional.fill(&s.Matching)
 	sender := from.Member
 	switch {
 	case in.Kind.Receives():
@@ -148,8 +157,8 @@ func tradeOf(in *instruction.Instruction, body []byte, name state.Ref, from, to 
 	if t.wishes.set(instruction.BothSides, instruction.Change{Priority: &s.Priority, Partial: &s.Partial}); s.Repo != (instruction.Repo{}) {
 		t.setRepo(s.Repo)
 	}
-	t.sides[0] = state.OpenInstruction{Body: body, Newest: name, Sender: sender, User: uint32(in.SendingUser())}
-	return t
+	side := &t.sides[0]
+	side.Body, side.Newest, side.Sender, side.User = body, *name, sender, uint32(in.SendingUser())
 }
 
 // addTaker makes a pledge's taker the trade's other member. The sender always has the From side.
@@ -191,42 +200,86 @@ func (t *trade) named(key instruction.RefKey) *state.OpenInstruction {
 	return nil
 }
 
-// joined returns the matched trade that two sides make. The trade may wait, or settle in parts, only if both sides
-// allow that.
+// joined returns the matched trade that two sides make.
 func joined(a, b *trade) trade {
 	if a.agreed == instruction.ToSide {
 		a, b = b, a
 	}
 	t := *a
-	t.immediate, t.borrowed = a.immediate && b.immediate, a.borrowed || b.borrowed
+	t.join(b)
+	return t
+}
+
+// join makes a deliverer's side the matched trade. That may wait, or settle in parts, only if both sides allow that.
+func (t *trade) join(b *trade) {
+	t.immediate, t.borrowed = t.immediate && b.immediate, t.borrowed || b.borrowed
 	t.sides[1], t.matched = b.sides[0], true
-	t.agreed, t.held, t.followed = instruction.BothSides, a.held|b.held, a.followed || b.followed
-	t.giveUp, t.wait = min(a.giveUp, b.giveUp), a.wait && b.wait
-	if a.extras != nil || b.extras != nil {
+	t.agreed, t.held, t.followed = instruction.BothSides, t.held|b.held, t.followed || b.followed
+	t.giveUp, t.wait = min(t.giveUp, b.giveUp), t.wait && b.wait
+	if t.extras != nil || b.extras != nil {
 		t.joinExtras(b.extra())
 	}
-	t.wishes.priorities[1], t.wishes.parts = b.wishes.priorities[1], a.wishes.parts&instruction.FromSide|b.wishes.parts&instruction.ToSide
+	t.wishes.priorities[1], t.wishes.parts = b.wishes.priorities[1], t.wishes.parts&instruction.FromSide|b.wishes.parts&instruction.ToSide
 	t.grantWishes()
-	return t
 }
 
 // setDay notes the date on which the trade was first due, and so when it lapses.
 func (t *trade) setDay(day instruction.Date, calendar genesis.Calendar) {
-	if t.day = int32(min(day, math.MaxInt32)); t.extra().holidays != 0 {
-		t.ownExtras().holidays = 0
-	}
+	t.noteDay(day)
 	t.setLapse(calendar)
 }
 
-func (t *trade) setLapse(calendar genesis.Calendar) {
-	day, days := instruction.Date(t.day), state.MatchedDays
-	if t.step == instruction.Unmatched {
-		days = state.UnmatchedDays
+func (t *trade) noteDay(day instruction.Date) {
+	if t.day = int32(min(day, math.MaxInt32)); t.extra().holidays != 0 {
+		t.ownExtras().holidays = 0
 	}
-	days, t.lapse = days+t.extra().holidays, t.giveUp
+}
+
+func (t *trade) setLapse(calendar genesis.Calendar) {
+	day, days := instruction.Date(t.day), t.daysOpen()
 	// Most trades give up sooner than that, which saves counting the business days.
-	if t.kind != instruction.Sweep && t.kind != instruction.Claim && !t.closing && !t.isLocked() && t.giveUp >= calendar.Start(day+instruction.Date(days)) {
-		t.lapse = min(t.giveUp, calendar.Start(calendar.AddBusinessDays(day, days)+1)-1)
+	if t.lapse = t.giveUp; t.hasLastDay() && t.giveUp >= calendar.Start(day+instruction.Date(days)) {
+		t.lapse = min(t.giveUp, endOfBusinessDays(&calendar, day, days))
+	}
+}
+
+func (t *trade) hasLastDay() bool {
+	return t.kind != instruction.Sweep && t.kind != instruction.Claim && !t.closing && !t.isLocked()
+}
+
+// daysOpen returns how many business days after its first the trade lapses.
+func (t *trade) daysOpen() int {
+	if t.step == instruction.Unmatched {
+		return state.UnmatchedDays + t.extra().holidays
+	}
+	return state.MatchedDays + t.extra().holidays
+}
+
+func endOfBusinessDays(calendar *genesis.Calendar, day instruction.Date, days int) int64 {
+	return calendar.Start(calendar.AddBusinessDays(day, days)+1) - 1
+}
+
+// A firstDay has the dates of the trades that are first due at some time. Nearly all of a block's have the same.
+type firstDay struct {
+	at                       int64
+	date                     instruction.Date
+	unmatchedEnd, matchedEnd int64
+}
+
+// setFirstDay is setDay for a trade that enters now.
+func (x *Run) setFirstDay(t *trade) {
+	known := &x.firstDay
+	if t.due > x.Now || !t.hasLastDay() {
+		t.setDay(x.Calendar.DateAt(max(t.due, x.Now)), x.Calendar)
+		return
+	}
+	if known.at != x.Now || known.matchedEnd == 0 {
+		date := min(x.Calendar.DateAt(x.Now), math.MaxInt32)
+		*known = firstDay{x.Now, date, endOfBusinessDays(&x.Calendar, date, state.UnmatchedDays), endOfBusinessDays(&x.Calendar, date, state.MatchedDays)}
+	}
+	t.noteDay(known.date)
+	if t.lapse = min(t.giveUp, known.matchedEnd); t.step == instruction.Unmatched {
+		t.lapse = min(t.giveUp, known.unmatchedEnd)
 	}
 }
 

@@ -36,6 +36,7 @@ type Run struct {
 	signed instruction.Instruction
 	// otherSide is memory for matchFor.
 	otherSide trade
+	firstDay  firstDay
 	// These three are memory for the trades of one step: see unpacked.
 	wanted []uint64
 	room   []trade

@@ -28,7 +28,7 @@ func AssetName(code uint64) string { return strings.ToUpper(strconv.FormatUint(c
 
 // AppendPosition appends the next position of a list. The account is empty if it is that of the position before.
 func AppendPosition[Text string | []byte](list []byte, account Text, asset, quantity uint64) []byte {
-	return binary.AppendUvarint(binary.BigEndian.AppendUint64(wire.AppendBytes(list, account), asset), quantity)
+	return wire.AppendUvarint(binary.BigEndian.AppendUint64(wire.AppendBytes(list, account), asset), quantity)
 }
 
 // A Leaf says what one member held after one block.

@@ -173,6 +173,21 @@ func FromHex(into, text []byte) error {
 	return err
 }
 
+// AppendUvarint is binary.AppendUvarint, for numbers whose lengths no branch predictor can guess. It may overwrite eight bytes of
+// the list's spare room.
+func AppendUvarint(out []byte, value uint64) []byte {
+	const continuing = 0x8080808080808080
+	if value >= 1<<56 || cap(out)-len(out) < 8 {
+		return binary.AppendUvarint(out, value)
+	}
+	value = value&0x0fffffff | value>>28<<32
+	value = value&0x00003fff00003fff | value&0x0fffc0000fffc000<<2
+	value = value&0x007f007f007f007f | value&0x3f803f803f803f80<<1
+	last := uint(bits.Len64(value|1)) & 56
+	binary.LittleEndian.PutUint64(out[len(out):cap(out)], value|continuing&(1<<last-1))
+	return out[:len(out)+int(last/8)+1]
+}
+
 // AppendUvarints appends each number as a varint.
 func AppendUvarints(out []byte, numbers ...uint64) []byte {
 	for _, number := range numbers {
