@@ -9,11 +9,13 @@ import (
 // ParseParties reads just enough of a valid body for Kind, Ref, Subject, Sender and Concerns, which is several times as
 // fast as ParseBody. Other fields keep whatever they held. The strings point into body.
 func (in *Instruction) ParseParties(body []byte) {
-	if first := in.readParties(wire.NewReader(body)); in.Kind.fields()&(hasSubject|byOperators) != 0 || announcesLock(first) {
-		in.readBody(wire.NewReader(body))
-	} else {
-		in.Signatures, in.Lock = in.Signatures[:0], nil // Any cosigner of the other kinds is a party by its account.
+	if !isUsual(body) || in.readUsualParties(body) > len(body) {
+		if first := in.readParties(wire.NewReader(body)); in.Kind.fields()&(hasSubject|byOperators) != 0 || announcesLock(first) {
+			in.readBody(wire.NewReader(body))
+			return
+		}
 	}
+	in.Signatures, in.Lock = in.Signatures[:0], nil // Any cosigner of the other kinds is a party by its account.
 }
 
 // AppendParties appends the members that the instruction Concerns, each once. There are at most four, besides operators.

@@ -164,14 +164,15 @@ func (s *Schedule) append(b []byte) []byte {
 	return b
 }
 
-func readSchedule(r *wire.Reader) Schedule {
+// read takes a schedule that is zero.
+func (s *Schedule) read(r *wire.Reader) {
 	bits, more := r.Byte(), byte(0)
 	if bits&moreBit != 0 {
 		if more = r.Byte(); more == 0 || more&^(noClaimsBit|repoBit|bitIf(bits&linksBit != 0, colleagueBit)) != 0 {
 			r.Fail("bad flags")
 		}
 	}
-	s := Schedule{Wait: bits&waitBit != 0, Hold: bits&holdBit != 0, Partial: bits&partialBit != 0, Priority: Priority(bits % matchingBit >> priorityShift)}
+	s.Wait, s.Hold, s.Partial, s.Priority = bits&waitBit != 0, bits&holdBit != 0, bits&partialBit != 0, Priority(bits%matchingBit>>priorityShift)
 	s.Traded, s.Due, s.GiveUp = Date(r.Uvarint()), int64(r.Uvarint()), int64(r.Uvarint())
 	if bits&matchingBit != 0 {
 		s.Matching = readMatching(r)
@@ -188,7 +189,6 @@ func readSchedule(r *wire.Reader) Schedule {
 	if s.isZero() {
 		r.Fail("an empty schedule")
 	}
-	return s
 }
 
 func (in *Instruction) validateSchedule() error {

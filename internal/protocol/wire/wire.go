@@ -131,16 +131,48 @@ func (r *Reader) Uvarint() uint64 {
 // uvarint is binary.Uvarint, without a loop for up to eight bytes. An instruction has several times of six bytes, and
 // amounts whose lengths no branch predictor can guess.
 func uvarint(data []byte) (value uint64, size int) {
-	const continuing = 0x8080808080808080
 	if len(data) < 8 || binary.LittleEndian.Uint64(data)&continuing == continuing {
 		return binary.Uvarint(data)
 	}
-	value = binary.LittleEndian.Uint64(data)
+	return uvarintIn(binary.LittleEndian.Uint64(data))
+}
+
+const continuing = 0x8080808080808080
+
+// uvarintIn gives a size of nine if the number doesn't end within the word.
+func uvarintIn(value uint64) (_ uint64, size int) {
 	ends := ^value & continuing
 	value &= (ends ^ (ends - 1)) &^ continuing
 	value = value&0x007f007f007f007f | value&0x7f007f007f007f00>>1
 	value = value&0x00003fff00003fff | value&0x3fff00003fff0000>>2
 	return value&0x0fffffff | value>>32<<28, bits.TrailingZeros64(ends)/8 + 1
+}
+
+// UvarintAt and ShortTextAt read from a place in at least eight bytes, and return the next place. That is beyond the end if they
+// fail, which they also do for a number of over eight bytes, or a text of over 127.
+func UvarintAt(data []byte, at int) (value uint64, next int) {
+	if uint(at) >= uint(len(data)) {
+		return 0, len(data) + 1
+	}
+	if data[at] < 0x80 {
+		return uint64(data[at]), at + 1
+	}
+	first := min(at, len(data)-8)
+	value, size := uvarintIn(binary.LittleEndian.Uint64(data[first:]) >> (8 * uint(at-first) & 63))
+	if size > 8 || value>>(7*uint(size-1)&63) == 0 {
+		return 0, len(data) + 1
+	}
+	return value, at + size
+}
+
+// ShortTextAt reads what AppendBytes wrote: see UvarintAt.
+func ShortTextAt(data string, at int) (text string, next int) {
+	if uint(at) < uint(len(data)) {
+		if next = at + 1 + int(data[at]); next <= min(len(data), at+0x80) {
+			return data[at+1 : next], next
+		}
+	}
+	return "", len(data) + 1
 }
 
 // Count reads the length of a list, which may not exceed limit. Each element
@@ -176,7 +208,6 @@ func FromHex(into, text []byte) error {
 // AppendUvarint is binary.AppendUvarint, for numbers whose lengths no branch predictor can guess. It may overwrite eight bytes of
 // the list's spare room.
 func AppendUvarint(out []byte, value uint64) []byte {
-	const continuing = 0x8080808080808080
 	if value >= 1<<56 || cap(out)-len(out) < 8 {
 		return binary.AppendUvarint(out, value)
 	}

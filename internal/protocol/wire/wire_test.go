@@ -117,3 +117,22 @@ func TestAVarintIsReadAlikeWhateverFollows(t *testing.T) {
 		}
 	}
 }
+
+func TestNumbersOfEveryLengthAreWrittenAndReadAsTheLibraryDoes(t *testing.T) {
+	for shift := range 64 {
+		for _, value := range []uint64{1 << shift, 1<<shift - 1, 0xdeadbeefcafef00d >> shift} {
+			want := binary.AppendUvarint([]byte("eight or more"), value)
+			for room := range 12 {
+				if got := AppendUvarint(append(make([]byte, 0, 13+room), want[:13]...), value); !bytes.Equal(got, want) {
+					t.Fatalf("%d is written as %x", value, got)
+				}
+			}
+			if got, next := UvarintAt(want, 13); value < 1<<56 && (got != value || next != len(want)) || value >= 1<<56 && next <= len(want) {
+				t.Fatalf("%d is read as %d, up to %d", value, got, next)
+			}
+			if _, next := UvarintAt(want[:len(want)-1], 13); next < len(want) {
+				t.Fatalf("%d is read though it is cut short", value)
+			}
+		}
+	}
+}
