@@ -36,7 +36,7 @@ func New(entries int) Table { return Table{slots: Zeros[slot[uint64]](slotsFor(e
 // Reserve makes room for so many more keys.
 func (t *Map[Value]) Reserve(keys int) { t.resize(slotsFor(t.used + keys)) }
 
-func slotsFor(keys int) int { return max(min(8*keys+8, small), min(2*keys+8, large), keys+keys*2/5) }
+func slotsFor(keys int) int { return max(min(2*keys+8, large), keys+keys*2/5) }
 
 // Zeros makes the slots of a table, and writes to each page of them. A fresh page that a search reads first would fault twice.
 func Zeros[Slot any](count int) []Slot {
@@ -85,9 +85,8 @@ func (t *Map[Value]) Get(key uint64) (value Value) {
 	return t.slots[t.find(key)].value
 }
 
-// Below small slots a map is at most an eighth full, so that the processor can guess that a search ends at its first slot. From
-// large on it is fuller: its searches wait for memory however short they are, and it takes much of that.
-const small, large = 1 << 12, 1 << 18
+// From large slots on, a map is fuller: its searches wait for memory however short they are, and it takes much of that.
+const large = 1 << 18
 
 // Set stores a value. Zero removes the key.
 func (t *Map[Value]) Set(key uint64, value Value) {
@@ -106,7 +105,7 @@ func Add(t *Table, key, more uint64) (before uint64) {
 
 func (t *Map[Value]) makeRoom() {
 	switch size := len(t.slots); {
-	case 8*t.used < size, 2*t.used < size && size >= small:
+	case 2*t.used < size:
 	case size < large:
 		t.resize(2*size + 8)
 	case 4*t.used >= 3*size:
@@ -134,8 +133,8 @@ func (t *Map[Value]) remove(hole int) {
 		}
 	}
 	t.slots[hole] = slot[Value]{}
-	if t.used--; len(t.slots) > max(16*(t.used+8), 4*small) {
-		t.resize(max(4*(t.used+8), small))
+	if t.used--; len(t.slots) > 16*(t.used+8) {
+		t.resize(4 * (t.used + 8))
 	}
 }
 
