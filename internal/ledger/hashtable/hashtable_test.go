@@ -23,3 +23,19 @@ func TestTableAgreesWithMapAndGivesBackItsMemory(t *testing.T) {
 		t.Errorf("%d keys have %d slots", subject.Len(), len(subject.slots))
 	}
 }
+
+func TestAnIndexNumbersLowAndHighKeys(t *testing.T) {
+	var index Index
+	keys := []uint64{7, 0, lowKeys, 1 << 63, lowKeys - 1}
+	for number, key := range keys {
+		before := index.Clone()
+		if index.Set(key, uint32(number)); before.Get(key) != None || index.Get(key+2) != None {
+			t.Errorf("around %d, a key that was not set has a number", key)
+		}
+	}
+	for number, key := range keys {
+		if got := index.Get(key); got != uint32(number) {
+			t.Errorf("%d has the number %d", key, got)
+		}
+	}
+}

@@ -27,6 +27,12 @@ func (x *Run) IsFrozen(bond uint32) bool {
 // exists now, and the members' quotas bound them. A unit that passes through a million empty accounts leaves two saved
 // quantities, and not a million.
 func (x *Run) PositionChanged(at state.Place, before, after uint64) {
+	if len(x.payouts.byBond) > 0 {
+		x.keepRecorded(at, before, after)
+	}
+}
+
+func (x *Run) keepRecorded(at state.Place, before, after uint64) {
 	for _, key := range x.payouts.byBond[at.Asset] {
 		p, holder := x.payouts.byKey[key], [1]uint64{state.Party{Member: at.Member, Account: at.Account}.Word()}
 		if before == after || holder[0] < p.cursor.Word() {

@@ -21,6 +21,14 @@ func Slice[T any](values []T) {
 	}
 }
 
+// Soon fetches the line of a list's spare room that follows the one in use. It is for one of many lists that grow in turn.
+func Soon[T any](list []T) {
+	var item T
+	if ahead := len(list) + int(64/unsafe.Sizeof(item)); ahead < cap(list) {
+		Start(&list[:cap(list)][ahead])
+	}
+}
+
 // Beyond fetches some of a list's spare room, which appending will soon come to.
 func Beyond[T any](list []T) {
 	const near, far = 12, 16

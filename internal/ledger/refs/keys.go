@@ -104,6 +104,7 @@ func (l *keyList) add(key instruction.RefKey) {
 
 func (l *keyList) addUnindexed(key instruction.RefKey) {
 	l.last = append(l.last, key)
+	prefetch.Soon(l.last)
 	l.end++
 	if len(l.last) == chunkSize {
 		l.full = append(l.full, (*[chunkSize]instruction.RefKey)(l.last))

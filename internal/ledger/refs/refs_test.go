@@ -57,7 +57,7 @@ func read(parts [][]byte) (*Memory, error) {
 func TestAStemEndsAtTheFirstLongestRunOfDigits(t *testing.T) {
 	for ref, want := range map[string]string{
 		"T-4711": "T-", "B2-004711-A": "B2-", "4711": "", "no digit": "", "a12b34": "a", "a1b23": "a1b", "/:9": "/:", "é7": "é",
-		strings.Repeat("x", 34) + "1": strings.Repeat("x", 34),
+		strings.Repeat("x", 34) + "1": strings.Repeat("x", 34), "12-é°/:-345¹²-678": "12-é°/:-", "abcdef12345-6789": "abcdef",
 	} {
 		if got := stemOf(ref); got != want {
 			t.Errorf("the stem of %q is %q, not %q", ref, got, want)

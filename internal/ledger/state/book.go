@@ -61,6 +61,24 @@ func (b *Book) table(account uint64) table {
 
 func (b *Book) get(p Position) uint64 { return b.table(p.Account).get(p.Asset) }
 
+// look is get, and also returns where in its table the position is, if it exists.
+func (b *Book) look(p Position) (quantity uint64, at uint32) {
+	t := b.table(p.Account)
+	if at, found := t.find(p.Asset); found {
+		return t[at].quantity(), uint32(at)
+	}
+	return 0, 0
+}
+
+// setAt is set, with a guess from look.
+func (b *Book) setAt(p Position, guess uint32, quantity uint64) (before uint64) {
+	if t := b.table(p.Account); quantity != 0 && int(guess) < len(t) && t[guess].key == p.Asset+1 {
+		before, t[guess] = t[guess].quantity(), cellOf(p.Asset, quantity)
+		return before
+	}
+	return b.set(p, quantity)
+}
+
 // set changes a position's quantity, and returns the quantity that was there. Zero removes the position.
 func (b *Book) set(p Position, quantity uint64) (before uint64) {
 	t := b.table(p.Account)

@@ -26,7 +26,7 @@ type Member struct {
 // Members numbers the members in the order of their admission.
 type Members struct {
 	List    []MemberRecord
-	indexes hashtable.Table // id to index + 1
+	indexes hashtable.Index
 	Roles   genesis.Roles
 }
 
@@ -55,13 +55,13 @@ type MemberKey struct {
 }
 
 func (m *Members) Index(id uint64) (uint32, bool) {
-	found := m.indexes.Get(id)
-	return uint32(found - 1), found != 0
+	index := m.indexes.Get(id)
+	return index, index != hashtable.None
 }
 
 // Find returns nil for an unknown member.
 func (m *Members) Find(id uint64) *MemberRecord {
-	if index, known := m.Index(id); known {
+	if index := m.indexes.Get(id); index != hashtable.None {
 		return &m.List[index]
 	}
 	return nil
@@ -84,7 +84,7 @@ func (m *Members) WithBIC(bic string) *MemberRecord {
 
 func (m *Members) Add(newcomer MemberRecord) {
 	m.List = append(m.List, newcomer)
-	m.indexes.Set(newcomer.ID, uint64(len(m.List)))
+	m.indexes.Set(newcomer.ID, uint32(len(m.List)-1))
 }
 
 func (m *Members) clone() *Members { return &Members{slices.Clone(m.List), m.indexes.Clone(), m.Roles} }

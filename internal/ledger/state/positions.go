@@ -40,8 +40,12 @@ func (u *Update) Balance(key PositionKey) uint64 {
 }
 
 // Write is the only way in which a block changes a position.
-func (u *Update) Write(at Place, quantity uint64) {
-	before := u.Books[at.Member].set(at.Position, quantity)
+func (u *Update) Write(at Place, quantity uint64) { u.writeAt(&at, 0, quantity) }
+
+// writeAt takes a guess at where the position is in its account's table.
+func (u *Update) writeAt(place *Place, guess uint32, quantity uint64) {
+	at := *place
+	before := u.Books[at.Member].setAt(at.Position, guess, quantity)
 	u.undo.record(at, before, quantity)
 	u.BondWatcher.PositionChanged(at, before, quantity)
 	u.liftLimits(at.Member, before, quantity)

@@ -16,6 +16,8 @@ type leg struct {
 	from, to       Place
 	quantity       uint64
 	source, target uint64
+	// fromCell and toCell are where plan has found those.
+	fromCell, toCell uint32
 }
 
 func legOf(asset uint32, from, to Place) leg {
@@ -42,7 +44,7 @@ func (u *Update) parties(first, second uint64) (uint32, uint32, instruction.Outc
 
 // IsSuspended reports whether the member with an index is, as of now.
 func (u *Update) IsSuspended(member uint32) bool {
-	hasChangedSince := u.leadOf(suspendedFigure|Figure(member)).net != Supply{}
+	hasChangedSince := u.OnClock && u.leadOf(suspendedFigure|Figure(member)).net != Supply{}
 	return u.Members.List[member].Suspended != hasChangedSince
 }
 
@@ -146,7 +148,9 @@ func (u *Update) Settle(e *Exchange) instruction.Outcome {
 }
 
 func (u *Update) plan(l *leg, quantity uint64) {
-	l.quantity, l.source, l.target = quantity, u.Read(&l.from), u.Read(&l.to)
+	l.quantity = quantity
+	l.source, l.fromCell = u.Books[l.from.Member].look(l.from.Position)
+	l.target, l.toCell = u.Books[l.to.Member].look(l.to.Position)
 }
 
 // moves reports whether a leg is between two different positions. An account that delivers to itself must hold the
@@ -176,7 +180,7 @@ func (u *Update) HasRoom(member uint32, growth int) bool {
 
 func (u *Update) move(l *leg) {
 	if l.moves() {
-		u.Write(l.from, l.source-l.quantity)
-		u.Write(l.to, l.target+l.quantity)
+		u.writeAt(&l.from, l.fromCell, l.source-l.quantity)
+		u.writeAt(&l.to, l.toCell, l.target+l.quantity)
 	}
 }

@@ -51,14 +51,20 @@ func (t table) after(at int) int {
 
 // find returns where an asset is, or else where it belongs if there is room.
 func (t table) find(asset uint32) (at int, found bool) {
-	at = t.home(asset)
-	for range t {
+	if len(t) > listSize {
+		at = t.home(asset)
+	}
+	for ; uint(at) < uint(len(t)); at++ {
 		if key := t[at].key; key == asset+1 || key == 0 {
 			return at, key != 0
 		}
-		at = t.after(at)
 	}
-	return at, false
+	for at = 0; len(t) > listSize; at++ { // It has an empty cell.
+		if key := t[at].key; key == asset+1 || key == 0 {
+			return at, key != 0
+		}
+	}
+	return 0, false
 }
 
 func (t table) get(asset uint32) uint64 {

@@ -144,6 +144,7 @@ func (r *Register) indexMembers(t *trade) {
 			r.byMember = append(r.byMember, nil)
 		}
 		r.byMember[member] = append(r.byMember[member], t.number)
+		prefetch.Soon(r.byMember[member])
 	}
 }
 

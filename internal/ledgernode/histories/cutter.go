@@ -10,6 +10,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/hashtable"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/prefetch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/history"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/merkle"
 )
@@ -58,8 +59,8 @@ type Cut struct {
 
 // A Cutter deals a block's outcomes out to the members, and cuts them into entries. It is not safe for concurrent use.
 type Cutter struct {
-	// indexes has each member's index among the heads, plus one. It may also have members that only another fork admitted.
-	indexes hashtable.Map[int]
+	// indexes has each member's index among the heads. It may also have members that only another fork admitted.
+	indexes hashtable.Index
 	// hands has, by index, the outcomes that are in no entry yet. Between blocks it only keeps their memory.
 	hands []hand
 
@@ -84,7 +85,7 @@ type hand struct {
 func NewCutter(heads history.Heads) *Cutter {
 	c := &Cutter{hands: make([]hand, len(heads))}
 	for index, head := range heads {
-		c.indexes.Set(head.Member, index+1)
+		c.indexes.Set(head.Member, uint32(index))
 	}
 	return c
 }
@@ -134,7 +135,7 @@ func (c *Cutter) End() (history.Heads, []Cut) {
 
 // admit starts a member's history. Outcomes that named it before it was a member are in nobody's but their sender's.
 func (c *Cutter) admit(member uint64) {
-	c.indexes.Set(member, len(c.heads)+1)
+	c.indexes.Set(member, uint32(len(c.heads)))
 	if c.heads = append(c.heads, history.Head{Member: member}); len(c.hands) < len(c.heads) {
 		c.hands = append(c.hands, hand{})
 	}
@@ -144,13 +145,16 @@ func (c *Cutter) admit(member uint64) {
 func (c *Cutter) deal(in *instruction.Instruction, leaf *Leaf, place int) {
 	var room [4]uint64
 	for _, party := range in.AppendParties(room[:0]) {
-		member := c.indexes.Get(party) - 1
+		member := int(c.indexes.Get(party))
 		if member < 0 || member >= len(c.heads) || c.heads[member].Member != party {
 			continue
 		}
 		h := &c.hands[member]
 		h.places, h.hashes, h.bytes = append(h.places, place), append(h.hashes, leaf.Hash), h.bytes+len(leaf.Body)
+		prefetch.Soon(h.hashes)
+		prefetch.Soon(h.places)
 		if leaf.UsesRef && party == in.Sender() {
+			prefetch.Soon(h.keys)
 			h.keys = append(h.keys, leaf.Key)
 		} else if leaf.UsesRef {
 			for _, cosigner := range instruction.CosignersWithRefs(leaf.Body) {

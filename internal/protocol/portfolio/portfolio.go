@@ -17,6 +17,12 @@ import (
 // AssetCode reads a valid ISIN or currency as a number in base 36.
 func AssetCode(name string) uint64 {
 	var code uint64
+	for ; len(name) >= 4; name = name[4:] {
+		digits := binary.LittleEndian.Uint32([]byte(name[:4]))
+		digits -= 0x30303030 + 7*(digits>>6&0x01010101)
+		pairs := digits&0x00ff00ff*36 + digits>>8&0x00ff00ff
+		code = code*(36*36*36*36) + uint64(pairs&0xffff*(36*36)+pairs>>16)
+	}
 	for i := range len(name) {
 		code = code*36 + uint64(name[i]-'0'-7*(name[i]>>6)) // 'A' is 7 past the digits
 	}
