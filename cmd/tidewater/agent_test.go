@@ -94,7 +94,7 @@ func (d *runningDevnet) signer(member int) instruction.Signer {
 }
 
 // startLogged starts the program, and returns once its log has some text.
-func startLogged(t *testing.T, command *exec.Cmd, log, awaited string) (text string) {
+func startLogged(t testing.TB, command *exec.Cmd, log, awaited string) (text string) {
 	file := must.Get(os.Create(log))
 	defer file.Close()
 	command.Stdout, command.Stderr = file, file
@@ -107,8 +107,8 @@ func startLogged(t *testing.T, command *exec.Cmd, log, awaited string) (text str
 	return text
 }
 
-func startDevnetIn(t *testing.T, dir string) *runningDevnet {
-	command := clitest.Self.Command(t, filepath.Dir(dir), "devnet", "--data", dir, "--validators", "2", "--block-interval", "200ms", "--round-trips", "0s")
+func startDevnetIn(t testing.TB, dir string, flags ...string) *runningDevnet {
+	command := clitest.Self.Command(t, filepath.Dir(dir), append([]string{"devnet", "--data", dir}, flags...)...)
 	commands := must.Get(command.StdinPipe())
 	startLogged(t, command, dir+".log", "Commands")
 	t.Cleanup(func() { fmt.Fprintln(commands, "quit"); command.Wait() })
@@ -121,24 +121,29 @@ func startDevnetIn(t *testing.T, dir string) *runningDevnet {
 
 func newOutsideSale(t *testing.T, connector string) *outsideSale {
 	s := &outsideSale{T: t, dir: t.TempDir(), connector: connector, endings: map[int]instruction.Outcome{}, payments: map[int]int{}}
-	s.bonds = startDevnetIn(t, s.dir+"/bonds")
+	flags := []string{"--validators", "2", "--block-interval", "200ms", "--round-trips", "0s"}
+	s.bonds = startDevnetIn(t, s.dir+"/bonds", flags...)
 	clitest.WriteText(t, s.dir, "accounts.csv", "member,bic\n2,ALDRGB2L\n4,BRCHUS33\n")
 	if strings.Contains(connector, "cash") {
-		s.cash = startDevnetIn(t, s.dir+"/cash")
+		s.cash = startDevnetIn(t, s.dir+"/cash", flags...)
 		clitest.WriteText(t, s.dir, "accounts.csv", "member,account,key\n2,2/1,\n4,4/1,cash/members/4.key\n")
 	}
 	s.startAgent()
 	return s
 }
 
+func agentIn(t testing.TB, dir, connector string) *exec.Cmd {
+	return clitest.Self.Command(t, dir, "agent", "agent", "--genesis=bonds/genesis.json", "--key=bonds/members/3.key", "--accounts=accounts.csv", "--listen=127.0.0.1:0", connector)
+}
+
 func (s *outsideSale) startAgent() {
-	s.agent = clitest.Self.Command(s.T, s.dir, "agent", "agent", "--genesis=bonds/genesis.json", "--key=bonds/members/3.key", "--accounts=accounts.csv", "--listen=127.0.0.1:0", s.connector)
+	s.agent = agentIn(s.T, s.dir, s.connector)
 	s.url = regexp.MustCompile(`http://[0-9.:]+`).FindString(startLogged(s.T, s.agent, s.dir+"/agent.log", "serving"))
 }
 
-func (s *outsideSale) side(n int) *instruction.Instruction {
-	in := &instruction.Instruction{Kind: instruction.DeliverFree, Ref: fmt.Sprintf("T-%04d", n), From: instruction.Account{Member: 2, ID: "1"},
-		To: instruction.Account{Member: 4, ID: "1"}, ISIN: devnetBond, Quantity: 10, Lock: &instruction.Lock{Agent: 3, Currency: "USD", Amount: uint64(n + n%2*tooMuch)}}
+func lockedSide(n int, seller, buyer, quantity, amount uint64) *instruction.Instruction {
+	in := &instruction.Instruction{Kind: instruction.DeliverFree, Ref: fmt.Sprintf("T-%06d", n), From: instruction.Account{Member: seller, ID: "1"},
+		To: instruction.Account{Member: buyer, ID: "1"}, ISIN: devnetBond, Quantity: quantity, Lock: &instruction.Lock{Agent: 3, Currency: "USD", Amount: amount}}
 	in.Schedule.Matching.CommonRef = in.Ref
 	return in
 }
@@ -178,8 +183,8 @@ func (s *outsideSale) play(order []string) {
 	ctx, cancel := context.WithTimeout(s.Context(), 5*time.Minute)
 	defer cancel()
 	var sides []*instruction.Instruction
-	for n := range 2 * (len(order) + 1) {
-		sides = append(sides, s.side(s.trades+1+n))
+	for n := s.trades + 1; len(sides) < 2*(len(order)+1); n++ {
+		sides = append(sides, lockedSide(n, 2, 4, 10, uint64(n+n%2*tooMuch)))
 	}
 	must.Succeed(s.T, client.AskAgent(ctx, s.url, sides...))
 	var ended, bank sync.WaitGroup

@@ -44,12 +44,16 @@ func wordingsOfKinds() []wording {
 		}
 		return wording{command, "kind=" + name}.and(rest...)
 	}
+	first, second := strings.Repeat("1", 64), strings.Repeat("2", 64)
+	lock := wording{cash.flags + " --agent 3 --deliver-hash " + first + " --return-hash " + second, "agent=3 outside_currency=USD outside_amount=0.70 deliver_hash=" + first + " return_hash=" + second}
 	const both = " --key 2.key --key 1.key"
 	return []wording{
 		kind("transfer", "FOP", from, to, bond), kind("transfer --key 1.key --key 2.key", "DVP", from, to, bond, cash), kind("pay", "PAY", from, to, cash),
 		kind("deliver", "DELIVER", from, to, bond, cash), kind("deliver --free", "DELIVER_FREE", from, to, bond),
 		kind("receive --key 2.key", "RECEIVE", from, to, bond, cash), kind("receive --free --key 2.key", "RECEIVE_FREE", from, to, bond),
 		kind("hold", "HOLD", target), kind("release", "RELEASE", target), kind("cancel", "CANCEL", target), kind("modify", "MODIFY", target),
+		kind("receive --key 2.key", "RECEIVE_FREE", from, to, bond, lock), kind("start-payment", "START_PAYMENT", target),
+		kind("unlock --unpaid", "UNLOCK", target), kind("unlock --secret "+first, "UNLOCK secret="+first, target),
 		kind("issue", "ISSUE", to, bond), kind("redeem"+both, "REDEEM", from, bond), kind("fund", "FUND", to, cash), kind("withdraw"+both, "WITHDRAW", from, cash),
 		kind("open --account 1/a", "OPEN to_member=1 to_account=a"),
 		kind("pledge --taker 2", "PLEDGE subject=2 to_member=1 to_account=a~pledge~2", from, bond),

@@ -52,7 +52,7 @@ func Build(t *testing.T, name string) Program {
 }
 
 // Command prepares to run the program in a directory, until the test ends.
-func (p Program) Command(t *testing.T, dir string, arguments ...string) *exec.Cmd {
+func (p Program) Command(t testing.TB, dir string, arguments ...string) *exec.Cmd {
 	command := exec.CommandContext(t.Context(), string(p), arguments...)
 	command.Dir = dir
 	return command

@@ -115,7 +115,7 @@ func (f *Forecast) AddTrade(open *state.OpenTrade) {
 		isOwn := t.Sender() == f.member.ID // Anyone can allege a trade.
 		t.ours = [2]bool{isOwn && !t.Kind.Receives(), isOwn && t.Kind.Receives()}
 	}
-	t.isFirm = open.Progress.Held == 0 && open.Step != instruction.Unmatched && open.Step != instruction.AwaitingApproval && !open.MayNotSettle
+	t.isFirm = open.Progress.Held == 0 && open.Step != instruction.Unmatched && open.Step != instruction.AwaitingApproval && !open.MayNotSettle && t.Lock == nil
 	if open.SellersBody != nil {
 		var seller instruction.Instruction
 		_ = seller.ParseValidBody(open.SellersBody)
@@ -268,7 +268,7 @@ func (f *Forecast) AddHolder(p *Payout, account string, held uint64) {
 		return
 	}
 	p.Quantity, p.Amount = p.Quantity.plus(quantity), p.Amount.plus(amount)
-	if source, _, isPledged := (instruction.Account{ID: account}).Pledge(); isPledged && p.Terms.Kind == instruction.Coupon {
+	if source, isSetAside := (instruction.Account{ID: account}).Source(); isSetAside && p.Terms.Kind == instruction.Coupon {
 		account = source.ID
 	}
 	f.book.add(f.member.CashAccount(account), p.Terms.Currency, p.Due, payoutsIn, amount)
