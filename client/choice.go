@@ -25,7 +25,7 @@ const (
 	minorBurden, delayStep = 1, 100 * time.Millisecond
 	// majorBurden is for each recent fault, and for having just come back.
 	majorBurden = 4
-	// batchBurden is for making batches, if the relay is no batcher.
+	// batchBurden is for making batches, if the relay is no batcher. Half of the copies after a miss count it against batchers.
 	batchBurden = 5
 	// triedBurden is for having had the submission before, and outweighs all of those. unfitBurden is for not working at present.
 	triedBurden, unfitBurden = 100, 1000
@@ -60,6 +60,7 @@ func (c *Client) choose(s *submission, now time.Time) *link {
 		add(elsewhere, l.shortestTrip <= nearest+nearMargin != isFirst)
 		add(triedBurden, s.tried.Has(l.validator))
 		add(batchBurden, !s.isReplicated && !l.node.isBatcher)
+		add(batchBurden, s.extraCopies > 0 && s.extraCopies%2 == 0 && l.node.isBatcher) // All batchers may be liars: see lineUp.
 		add(unfitBurden, !l.isFit(s.isTailed()))
 		return sum
 	}

@@ -5,6 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/bubble"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
@@ -73,6 +76,38 @@ func TestTheHomeIsANearBatcherAndTheSpareABatcherElsewhere(t *testing.T) {
 	if l := c.choose(c.enqueue(t), now); l != c.links[0] {
 		t.Errorf("with no batcher at work, it goes to %v", l)
 	}
+}
+
+// This and the next are bug 1185.
+func TestHalfOfTheCopiesAfterAMissGoToRelaysThatAreNoBatchers(t *testing.T) {
+	for range 20 {
+		c, now := clientInAPeak(), time.Now()
+		for i, l := range c.links {
+			l.node.isBatcher = i >= poolSize/4
+		}
+		s := c.enqueue(t)
+		c.sendCopy(s, now)
+		for s.isReplicated, s.extraCopies = true, copiesPerMiss; s.extraCopies > 0 && c.sendCopy(s, now); {
+		}
+		if others := count(s.copies, func(held relayCopy) bool { return !held.link.node.isBatcher }); others < copiesPerMiss/2 {
+			t.Fatalf("only %d did", others)
+		}
+	}
+}
+
+func TestAQuarterOfThePoolStaysOutsideTheBatchersOfAFlatTable(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		network := startChain(t, 2*chain.BatcherCount+2, allRelays)
+		c := offlineClient()
+		c.table = latestTable(must.Get(receipt.NewVerifier(network.Genesis)))
+		c.candidates = c.table.rank(&Options{Nodes: nodesOf(network)}, c.random())
+		for replaced := range 200 {
+			if others := count(c.head(), func(n *candidate) bool { return !n.isBatcher }); others < poolSize/4 {
+				t.Fatalf("after %d relays were replaced, it has only %d others", replaced, others)
+			}
+			c.moveBack(c.candidates[replaced%poolSize])
+		}
+	})
 }
 
 func TestNoScoreForbidsSending(t *testing.T) {

@@ -115,10 +115,14 @@ func (c *Client) fillPool(now time.Time) {
 // relays behind the pool. If it went to the very back, relays that were never tried would always go first. The pool
 // would then drift towards the smallest relays, and an attacker with 30% of stake can own most of those.
 func (c *Client) replace(l *link, now time.Time) {
-	head := c.head()
+	c.moveBack(l.node)
 	c.drop(l, errReplaced, now)
-	l.node.drawTurn(c.random(), head[len(head)-1].turn)
-	slices.SortFunc(c.candidates, byTurn)
+}
+
+func (c *Client) moveBack(node *candidate) {
+	head := c.head()
+	node.drawTurn(c.random(), head[len(head)-1].turn)
+	c.table.lineUp(c.candidates)
 }
 
 // noteFailure decides when the node of a link that has failed is dialled again, and at which address.

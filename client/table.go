@@ -75,8 +75,24 @@ func (t table) rank(options *Options, random *rand.Rand) (candidates []*candidat
 		next.lot = random.Uint32()
 		next.drawTurn(random, 0)
 	}
-	slices.SortFunc(candidates, byTurn)
+	t.lineUp(candidates)
 	return candidates
+}
+
+// lineUp sorts a line by turns, but puts the first few relays that are no batchers at its head. Everyone knows the batchers,
+// and on a flat table they hold under 30% of stake, so all of them may be faulty. The others get at least half as many places
+// as their stake would earn them, up to a quarter of the pool.
+func (t table) lineUp(line []*candidate) {
+	slices.SortStableFunc(line, byTurn)
+	others := slices.DeleteFunc(slices.Clone(line), func(n *candidate) bool { return n.isBatcher })
+	share := 0.0
+	for _, other := range others {
+		share += other.weight / float64(t.network.Duties().Total())
+	}
+	for _, other := range others[:min(len(others), int(share*poolSize/2), poolSize/4)] {
+		other.turn = min(other.turn, line[0].turn)
+	}
+	slices.SortStableFunc(line, byTurn)
 }
 
 // names returns the validator that each name stands for: the first that has it and has stake, or else the first that has
@@ -174,7 +190,7 @@ func (c *Client) followTable(now time.Time) {
 			c.candidates[i], kept = kept[at].reweigh(fresh.weight), slices.Delete(kept, at, at+1)
 		}
 	}
-	slices.SortFunc(c.candidates, byTurn)
+	c.table.lineUp(c.candidates)
 	for _, l := range c.links {
 		if !slices.Contains(c.candidates, l.node) && l.outdatedAt.IsZero() {
 			l.outdatedAt = now
