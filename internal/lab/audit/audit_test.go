@@ -120,6 +120,7 @@ var doctorings = []struct {
 	{"refused though covered", "outcomes", func(s *soundRun) { s.workload.Transfers[rowUnpaid].Amount = 5 }},
 	{"expired too soon", "outcomes", func(s *soundRun) { s.Answers[rowUnpaid].Reason = "expired" }},
 	{"expired in time", "", func(s *soundRun) { s.Answers[rowUnpaid].Reason, s.Runs[0].Expiry = "expired", 1 }},
+	{"expired, though it had entered", "outcomes", func(s *soundRun) { s.Answers[rowLapsed].Reason, s.Runs[0].Expiry = "expired", 1 }},
 	{"an expired copy and a retry with the same expiry disagree", "retries", func(s *soundRun) {
 		s.Answers[rowOfRetry].Outcome, s.Answers[rowOfRetry].Reason, s.Runs[0].Expiry = record.Refused, "expired", 1
 	}},

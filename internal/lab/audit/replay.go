@@ -108,10 +108,10 @@ func (r *run) closingStatements() []record.AccountStatement {
 }
 
 // mayHaveExpired reports whether an order has ended as expired, and rightly so. A client lets an instruction expire at
-// its give-up time at the latest.
+// its give-up time at the latest. Only its entry can expire, so never one that has had a step, and never by the clock.
 func (r *run) mayHaveExpired(o *order) bool {
 	answer := o.answer
-	if answer.Reason != expired {
+	if answer.Reason != expired || answer.Clock != 0 || len(o.steps) > 0 {
 		return false
 	}
 	return o.Waits() && answer.BlockTime > o.GiveUp || slices.ContainsFunc(r.record.Runs, func(machine record.Run) bool {
