@@ -893,6 +893,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1087](bugs/bug-1087-a-funded-trade-waited-for-a-nights-judging.md) | a funded trade waited until a hostile night had been judged | mended |
 | [1115](bugs/bug-1115-part-of-an-envelope-had-no-sending-time.md) | the Go client lost all its links over part of an envelope | mended |
 | [1116](bugs/bug-1116-bans-before-the-first-block.md) | a client that had banned every relay before its first block gave no warning | mended |
+| [1185](bugs/bug-1185-every-batcher-censors.md) | rows were late while every batcher censored | mended, but for what 298 to 300 list |
+| [1186](bugs/bug-1186-the-audit-let-an-open-trade-expire.md) | the audit let an open trade end as expired | mended |
 
 | What no design can mend | |
 |---|---|

@@ -15,6 +15,6 @@
 
 The third row was worse because the oldest link is replaced first, and those were now the honest ones. On seeds 6 to 11 the worst was 10.7 s before, and 7.6 s after. As many censors that were drawn by stake gave 5.7 and 7.6 s before.
 
-**What is left.** The median stays near 4 s, since first copies keep going to batchers and lose a block. Nothing was run at full size.
+**What is left.** One more run of real processes, on a crowded machine, still broke `under-attack` in 1 of 6,196 cases, at 10.7 s. [The known issues](../../docs/known-issues.md) list such waits under censorship. The median stays near 4 s, since first copies keep going to batchers and lose a block. Nothing was run at full size.
 
 **Tests.** `TestRowsAreInTimeWhileEveryBatcherCensors`, `TestAQuarterOfThePoolStaysOutsideTheBatchersOfAFlatTable` and `TestHalfOfTheCopiesAfterAMissGoToRelaysThatAreNoBatchers`.
