@@ -158,7 +158,7 @@ func checkNodes(nodes []Node) error {
 }
 
 func (t table) allLeaves() error {
-	return fmt.Errorf("nodes: all are leaves in epoch %d; only relays serve desks, such as %s", t.Number, t.Validators[t.network.Table.Largest()[0]].Name)
+	return fmt.Errorf("nodes: all are leaves in epoch %d; only relays serve desks, such as %s", t.Number, t.Validators[t.network.Table.Eligible()[0]].Name)
 }
 
 // followTable brings the pool into line with the latest handover. The client keeps what it knows of each relay whose

@@ -101,6 +101,8 @@ type File struct {
 	// Predecessor is nil unless the chain continues another.
 	Predecessor *Predecessor `json:"predecessor,omitempty"`
 	Version     Version      `json:"protocol_version,omitzero"`
+	// ApprovedRelays are the numbers of the only validators that may be relays, in rising order. If there are none, any may.
+	ApprovedRelays []stake.Index `json:"approved_relays,omitempty"`
 
 	// format1 is nil unless the file was read from that format.
 	format1 *Format1Parameters
@@ -149,7 +151,13 @@ func (f *File) Table() (*stake.Table, error) {
 	for i, validator := range f.Validators {
 		stakes[i] = validator.Stake
 	}
-	return stake.NewTable(stakes)
+	table, err := stake.NewTable(stakes)
+	if err != nil {
+		return nil, err
+	} else if err := CheckApprovedRelays(f.ApprovedRelays, len(stakes)); err != nil {
+		return nil, fmt.Errorf("approved_relays: %w", err)
+	}
+	return table.Approving(f.ApprovedRelays), nil
 }
 
 // Validate makes every check that is cheap, which leaves out VerifyProofs.
@@ -160,11 +168,12 @@ func (f *File) Validate() error {
 	if f.Time >= 1<<53 {
 		return errors.New("time_ms: too far in the future")
 	}
-	if _, err := f.Table(); err != nil {
+	table, err := f.Table()
+	if err != nil {
 		return fmt.Errorf("validators: %w", err)
 	}
 	return errors.Join(f.Parameters.Validate(), f.validateKeys(), f.validateMembers(), f.validateBICs(), f.Settlement.validate(),
-		f.Predecessor.validate(len(f.Validators)))
+		f.Predecessor.validate(len(f.Validators)), f.validateApprovedRelays(table))
 }
 
 func (f *File) validateKeys() error {
@@ -286,5 +295,5 @@ func (f *File) ChainID() Hash {
 	if f.Roles.RecoveryDelay > 0 {
 		out = binary.BigEndian.AppendUint32(out, uint32(f.Roles.RecoveryDelay))
 	}
-	return sha256.Sum256(f.Version.append(f.Predecessor.append(out)))
+	return sha256.Sum256(f.appendApprovedRelays(f.Version.append(f.Predecessor.append(out))))
 }

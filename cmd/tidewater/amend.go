@@ -154,8 +154,8 @@ func (p *proposal) warnOfTable(command *cobra.Command, now *epoch.Epoch, terms *
 			stakes[set.Validator] = set.Amount
 		}
 	}
-	if table, err := stake.NewTable(stakes); err == nil {
-		for _, doubt := range sizing.Doubts(table, now.Parameters, now.Version, regions) {
+	if table, err := stake.NewTable(stakes); err == nil && len(table.Approving(now.ApprovedRelays).Eligible()) > 0 {
+		for _, doubt := range sizing.Doubts(table.Approving(now.ApprovedRelays), now.Parameters, now.Version, regions) {
 			command.PrintErrln("warning:", doubt)
 		}
 		next := epoch.Epoch{Builds: now.Builds}

@@ -61,6 +61,9 @@ func printGovernance(output io.Writer, s governance.Summary) error {
 	fmt.Fprintf(table, "\nepoch\t%d, at height %d\nversion\t%d\n", s.Epoch, s.Height, s.Version)
 	fmt.Fprintf(table, "operators\t%s; %d must sign\n", listMembers(s.Operators), s.Threshold)
 	fmt.Fprintf(table, "issuers\t%s\ncash agents\t%s\n", listMembers(s.Issuers), listMembers(s.CashAgents))
+	if len(s.ApprovedRelays) > 0 {
+		fmt.Fprintf(table, "approved relays\t%s\n", strings.Trim(fmt.Sprint(s.ApprovedRelays), "[]"))
+	}
 	if len(s.Builds) > 0 {
 		fmt.Fprintf(table, "approved builds\t%s\n", strings.Join(s.Builds, " "))
 		fmt.Fprintf(table, "canaries\t%v, for trials of %v\n", s.Canaries, time.Duration(s.TrialSeconds)*time.Second)

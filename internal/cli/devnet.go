@@ -22,6 +22,7 @@ type NetworkFlags struct {
 	host, observers  int
 	seed, keepBlocks uint64
 	roundTrips       []time.Duration
+	approvedRelays   []uint
 	weights          map[uint64]uint32
 	settlement       genesis.Settlement
 }
@@ -33,6 +34,7 @@ func (n *NetworkFlags) Add(flags *pflag.FlagSet) {
 	AddSettlementFlags(flags, &n.settlement, false)
 	flags.DurationSliceVar(&n.roundTrips, "round-trips", devnet.DefaultRoundTrips, "added between the pairs of regions on one machine; 0s for none")
 	flags.Uint64Var(&n.keepBlocks, "keep-blocks", 0, "prune all but this many final blocks (default: keep all)")
+	flags.UintSliceVar(&n.approvedRelays, "approved-relays", nil, "the `NUMBERS` of the only validators that may keep a ledger, between commas")
 	flags.IntVar(&n.observers, "observers", 0, "run this many observers, for the members in turn; a bench's desks then use only them")
 	flags.Uint64Var(&n.seed, "seed", 0, "derives every key (default: a new one, or 1 with --hosts)")
 	flags.StringVar(&n.hosts, "hosts", "", "CSV file of the machines, with the columns host,region,runs (validators or desks)")
@@ -42,7 +44,7 @@ func (n *NetworkFlags) Add(flags *pflag.FlagSet) {
 // Options describes a devnet for a workload.
 func (n *NetworkFlags) Options(founded *workload.Workload) (options devnet.Options, err error) {
 	options = devnet.Options{Dir: n.Dir, Workload: founded, Seed: n.seed, KeepBlocks: n.keepBlocks, Host: n.host, RoundTrips: n.roundTrips, Weights: n.weights}
-	options.Observers, options.Settlement = n.observers, n.settlement
+	options.Observers, options.Settlement, options.ApprovedRelays = n.observers, n.settlement, n.approvedRelays
 	options.Parameters, err = n.parameters.Parameters("observers=true")
 	if err != nil || n.hosts == "" {
 		return options, err

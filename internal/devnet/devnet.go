@@ -50,6 +50,8 @@ type Options struct {
 	Seed uint64
 	// KeepBlocks is how much history validators keep. Zero keeps all.
 	KeepBlocks uint64
+	// ApprovedRelays are as in the genesis file.
+	ApprovedRelays []uint
 	// Observers is how many observers to run. They are given to the members in turn. With Hosts, each machine that runs
 	// desks has that many.
 	Observers int

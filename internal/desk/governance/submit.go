@@ -28,7 +28,7 @@ func (s *State) New(terms epoch.Terms) *epoch.Amendment {
 // IsOperators reports whether an amendment needs a threshold of operators.
 func IsOperators(amendment *epoch.Amendment) bool {
 	switch amendment.Terms.(type) {
-	case *epoch.SetStakes, *epoch.SetOperators, *epoch.SetBuilds, *epoch.Upgrade:
+	case *epoch.SetStakes, *epoch.SetOperators, *epoch.SetBuilds, *epoch.SetRelays, *epoch.Upgrade:
 		return true
 	}
 	return false

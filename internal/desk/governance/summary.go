@@ -28,6 +28,8 @@ type Summary struct {
 	Builds       []string      `json:"approved_builds"`
 	Canaries     []stake.Index `json:"canaries"`
 	TrialSeconds int64         `json:"trial_seconds"`
+	// ApprovedRelays are the only validators that may be relays. If there are none, any may.
+	ApprovedRelays []stake.Index `json:"approved_relays"`
 	// The operators' next amendments must name these as the ones before them.
 	LastTableSerial   uint64 `json:"last_table_serial"`
 	LastUpgradeSerial uint64 `json:"last_upgrade_serial"`
@@ -76,7 +78,7 @@ func Summarize(ctx context.Context, c *client.Client, s *State) Summary {
 	summary := Summary{
 		Height: s.Height, Epoch: s.Epoch.Number, Version: s.Epoch.Version, Parameters: s.Epoch.Parameters, Threshold: s.Epoch.Threshold,
 		Issuers: inWords(s.Issuers), CashAgents: inWords(s.CashAgents), Change: s.progress(ctx, c), Amendments: s.pending(), Notices: []Notice{},
-		LastTableSerial: s.Last.Table, LastUpgradeSerial: s.Last.Upgrade,
+		LastTableSerial: s.Last.Table, LastUpgradeSerial: s.Last.Upgrade, ApprovedRelays: append([]stake.Index{}, s.Epoch.ApprovedRelays...),
 		Builds: append([]string{}, s.Epoch.Builds.Approved...), Canaries: append([]stake.Index{}, s.Epoch.Canaries()...), TrialSeconds: int64(s.Epoch.Builds.Trial().Seconds()),
 	}
 	network, _ := c.Verifier().History().Network(chain.Alone(s.Epoch.Number)) // Can't fail: Read has found the epoch.

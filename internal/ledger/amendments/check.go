@@ -157,8 +157,8 @@ func (c *check) screen(encoded string) (err error) {
 	if err != nil {
 		return err
 	}
-	if _, setsBuilds := c.amendment.Terms.(*epoch.SetBuilds); setsBuilds && c.amendments.Epoch.Version < genesis.Version4 {
-		return errors.New("builds are approved only from protocol version 4 on") // An older build can't even decode it.
+	if epoch.NeedsVersion4(c.amendment.Terms) && c.amendments.Epoch.Version < genesis.Version4 {
+		return errors.New("builds and relays are approved only from protocol version 4 on")
 	}
 	if _, rotates := c.amendment.Terms.(*epoch.RotateKeys); !rotates && trackOf(c.amendment) == ownTrack && c.amendment.After != 0 {
 		return errors.New("evidence and an operator's new key follow no other amendment")

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
 // An amendment names validators by index, and a newcomer's index depends on the newcomers before it. Say that a table has
@@ -18,9 +19,15 @@ func (a *Pending) builtOn(isLeaving func(*epoch.Amendment) bool) (built []*epoch
 	firm, hasGap := len(a.Base().Validators), false
 	isPastGap := func(set epoch.Stake) bool { return int(set.Validator) >= firm }
 	for _, amendment := range a.waiting {
-		builds, setsBuilds := amendment.Terms.(*epoch.SetBuilds)
+		var listed []stake.Index
+		switch terms := amendment.Terms.(type) {
+		case *epoch.SetBuilds:
+			listed = terms.Canaries
+		case *epoch.SetRelays:
+			listed = terms.Approved
+		}
 		switch terms, sets := amendment.Terms.(*epoch.SetStakes); {
-		case setsBuilds && hasGap && !isLeaving(amendment) && len(builds.Canaries) > 0 && int(slices.Max(builds.Canaries)) >= firm:
+		case hasGap && !isLeaving(amendment) && len(listed) > 0 && int(slices.Max(listed)) >= firm:
 			built = append(built, amendment)
 		case !sets:
 		case isLeaving(amendment):

@@ -62,7 +62,7 @@ func newcomersIn(amendments ...*epoch.Amendment) int {
 
 func trackOf(amendment *epoch.Amendment) track {
 	switch amendment.Terms.(type) {
-	case *epoch.SetStakes, *epoch.SetOperators, *epoch.SetBuilds:
+	case *epoch.SetStakes, *epoch.SetOperators, *epoch.SetBuilds, *epoch.SetRelays:
 		return tableTrack
 	case *epoch.Upgrade:
 		return upgradeTrack

@@ -52,7 +52,7 @@ const table, own, upgrade = 0, 1, 2
 
 func track(amendment *epoch.Amendment) int {
 	switch amendment.Terms.(type) {
-	case *epoch.SetStakes, *epoch.SetOperators, *epoch.SetBuilds:
+	case *epoch.SetStakes, *epoch.SetOperators, *epoch.SetBuilds, *epoch.SetRelays:
 		return table
 	case *epoch.Upgrade:
 		return upgrade
@@ -138,9 +138,10 @@ func (a *PendingAmendments) mayPetition(in instruction.Instruction) bool {
 	return in.By == instruction.Anyone
 }
 
-func setsBuilds(amendment *epoch.Amendment) bool {
-	_, sets := amendment.Terms.(*epoch.SetBuilds)
-	return sets
+func setsApprovals(amendment *epoch.Amendment) bool {
+	_, builds := amendment.Terms.(*epoch.SetBuilds)
+	_, relays := amendment.Terms.(*epoch.SetRelays)
+	return builds || relays
 }
 
 // rekeyed returns the validator, as a sender, to which an amendment gives new keys.
@@ -165,7 +166,7 @@ func (n *Ledger) amend(in instruction.Instruction, now int64) instruction.Outcom
 		return instruction.LimitReached
 	case err != nil, !convicts(amendment) && math.Abs(float64(amendment.Serial)-float64(now)) > 7*day, rekeys && validator != in.By && !byOperator:
 		return instruction.AmendmentRefused
-	case setsBuilds(amendment) && a.Epoch.Version < 4:
+	case setsApprovals(amendment) && a.Epoch.Version < 4:
 		return instruction.AmendmentRefused
 	case rekeys && a.keysFullAt[validator]-now > 7*day:
 		return instruction.LimitReached
@@ -321,6 +322,11 @@ func (a *PendingAmendments) takeBack(named ...*epoch.Amendment) {
 func (a *PendingAmendments) meanings() map[*epoch.Amendment]string {
 	meant, rows := map[*epoch.Amendment]string{}, map[int]string{}
 	for _, amendment := range a.Waiting {
+		if terms, is := amendment.Terms.(*epoch.SetRelays); is {
+			for _, relay := range terms.Approved {
+				meant[amendment] += rows[int(relay)] + ";"
+			}
+		}
 		if terms, is := amendment.Terms.(*epoch.SetBuilds); is {
 			for _, canary := range terms.Canaries {
 				meant[amendment] += rows[int(canary)] + ";"

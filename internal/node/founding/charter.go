@@ -19,6 +19,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/csvfile"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/totals"
 )
 
@@ -28,11 +29,29 @@ func PublicKey(validator genesis.Validator) string {
 	return hex.EncodeToString(slices.Concat(validator.VoteKey[:], validator.Proof[:], validator.NetworkKey[:]))
 }
 
-var validatorColumns = []string{"name", "stake", "public_key", "region?", csvfile.NoOthers}
+var validatorColumns = []string{"name", "stake", "public_key", "region?", "may_relay?", csvfile.NoOthers}
 
 // Regions returns each validator's region, which is no part of the genesis, or "" if its file gives none.
 func (c Charter) Regions() ([]string, error) {
 	return csvfile.CollectFile(c.Validators, validatorColumns, func(row *csvfile.Row) string { return row.Word("region") })
+}
+
+// readApprovedRelays refuses a column that approves nobody, which would let anyone.
+func readApprovedRelays(path string) (approved []stake.Index, _ error) {
+	isGiven := false
+	flags, err := csvfile.CollectFile(path, validatorColumns, func(row *csvfile.Row) bool {
+		isGiven = isGiven || row.Trimmed("may_relay") != ""
+		return row.Bool("may_relay")
+	})
+	for validator, may := range flags {
+		if may {
+			approved = append(approved, stake.Index(validator))
+		}
+	}
+	if err == nil && isGiven && len(approved) == 0 {
+		err = fmt.Errorf("%s: may_relay is true for no validator", path)
+	}
+	return approved, err
 }
 
 func readValidators(path string) ([]genesis.Validator, error) {
@@ -170,6 +189,9 @@ func (c Charter) Found(genesisPath, openingPath string, progress io.Writer) (*ge
 func (c Charter) readGenesis() (_ *genesis.File, err error) {
 	file := &genesis.File{Name: c.Name, BIC: instruction.FullBIC(c.BIC), Time: uint64(cmp.Or(c.Start, time.Now()).UnixMilli()), Parameters: c.Parameters, Settlement: c.Settlement}
 	if file.Validators, err = readValidators(c.Validators); err != nil {
+		return nil, err
+	}
+	if file.ApprovedRelays, err = readApprovedRelays(c.Validators); err != nil {
 		return nil, err
 	}
 	if file.Members, file.Roles, err = readMembers(c.Members); err != nil {

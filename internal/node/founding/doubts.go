@@ -29,6 +29,9 @@ func (c Charter) Doubts(file *genesis.File) (doubts []string, _ error) {
 	if apart := time.Duration(file.Parameters.CheckpointInterval/2) * file.Parameters.BlockInterval.Duration(); apart > time.Minute {
 		doubts = append(doubts, fmt.Sprintf("checkpoints are %v apart, and desks wait for the next to get proven positions", apart))
 	}
+	if file.Parameters.Observers && len(file.ApprovedRelays) > 0 {
+		doubts = append(doubts, "only some validators may read the ledger, but observers=true lets any member do so")
+	}
 	table, err := file.Table()
 	if err != nil {
 		return nil, err

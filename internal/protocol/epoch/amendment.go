@@ -70,7 +70,7 @@ type Approval struct {
 	Signature [ed25519.SignatureSize]byte
 }
 
-// Terms say what an amendment does. They are a *SetStakes, *SetOperators, *SetBuilds, *Upgrade,
+// Terms say what an amendment does. They are a *SetStakes, *SetOperators, *SetBuilds, *SetRelays, *Upgrade,
 // *RotateKeys, *ReplaceOperatorKey or *Convict.
 type Terms interface {
 	kind() byte
@@ -91,12 +91,13 @@ const (
 	// kindRestart is never that of an amendment: see Restart.append.
 	kindRestart
 	kindSetBuilds
+	kindSetRelays
 )
 
 var termsReaders = map[byte]func(*wire.Reader) Terms{
 	kindSetStakes: readSetStakes, kindSetOperators: readSetOperators, kindUpgrade: readUpgrade,
 	kindRotateKeys: readRotateKeys, kindReplaceOperatorKey: readReplaceOperatorKey, kindConvict: readConvict,
-	kindSetBuilds: readSetBuilds,
+	kindSetBuilds: readSetBuilds, kindSetRelays: readSetRelays,
 }
 
 // Approve adds an operator's signature, in place of any earlier signature by the same operator.

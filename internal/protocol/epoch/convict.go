@@ -106,7 +106,7 @@ func (c *Convict) apply(next *Epoch, _ uint64) error {
 	}
 	stakes := next.stakes()
 	stakes[culprit] = 0
-	if err := checkStakes(stakes); err != nil {
+	if err := next.checkRelaysCanCheck(stakes); err != nil {
 		return err
 	}
 	row.Stake, row.Convicted = 0, true

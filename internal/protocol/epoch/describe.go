@@ -28,6 +28,8 @@ func (a *Amendment) Describe(base *Epoch) (lines []string) {
 		}
 	case *SetBuilds:
 		terms.describe(base, say)
+	case *SetRelays:
+		terms.describe(base, say)
 	case *Upgrade:
 		say("run protocol version %d, from height %d or once enough stake is ready, whichever is later", terms.Version, terms.Height)
 		lines = append(lines, describeParameters(base, terms.Parameters)...)

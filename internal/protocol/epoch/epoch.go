@@ -55,6 +55,8 @@ type Epoch struct {
 	// while later amendments change stakes and raise Serial.
 	UpgradeSerial uint64
 	Builds        Builds
+	// ApprovedRelays are the only validators that may be relays, in rising order. If there are none, any may.
+	ApprovedRelays []stake.Index
 	// Inherited are the amendments that were waiting when the chain was migrated: see isInherited.
 	Inherited []genesis.Bytes
 }
@@ -125,6 +127,7 @@ func First(file *genesis.File) *Epoch {
 		member := file.Members[slices.IndexFunc(file.Members, func(m genesis.Member) bool { return m.ID == operator })]
 		first.Operators = append(first.Operators, Operator{Member: operator, Key: genesis.Key(member.Key)})
 	}
+	first.ApprovedRelays = file.ApprovedRelays
 	first.inherit(file.Predecessor)
 	return first
 }
@@ -132,7 +135,7 @@ func First(file *genesis.File) *Epoch {
 // Table returns the validators' stakes. It copies them, so it is too dear to call for every message.
 func (e *Epoch) Table() *stake.Table {
 	table, _ := stake.NewTable(e.stakes()) // Can't fail: no epoch is made or read without this check.
-	return table
+	return table.Approving(e.ApprovedRelays)
 }
 
 func (e *Epoch) stakes() []uint64 {
@@ -193,9 +196,13 @@ func (e *Epoch) Append(out []byte) []byte {
 const (
 	restartedMark = 2
 	buildsMark    = 3
+	relaysMark    = 4
 )
 
 func (e *Epoch) appendFlags(out []byte) []byte {
+	if len(e.ApprovedRelays) > 0 {
+		out = (&SetRelays{Approved: e.ApprovedRelays}).append(append(out, relaysMark))
+	}
 	if e.Builds.AreListed() {
 		out = e.Builds.append(append(out, buildsMark))
 	}
@@ -208,6 +215,11 @@ func (e *Epoch) appendFlags(out []byte) []byte {
 
 func readFlags(r *wire.Reader) (e Epoch) {
 	flag := r.Byte()
+	if flag == relaysMark {
+		if e.ApprovedRelays, flag = readList(r, stake.MaxValidators, readIndex), r.Byte(); len(e.ApprovedRelays) == 0 {
+			r.Fail("no relay is approved")
+		}
+	}
 	if flag == buildsMark {
 		e.Builds, flag = readBuilds(r), r.Byte()
 	}
@@ -226,7 +238,7 @@ func Read(r *wire.Reader) *Epoch {
 	flags := readFlags(r)
 	e := &Epoch{
 		Chain: chainID, Number: number, ID: id, Restarted: flags.Restarted, Restarts: flags.Restarts, CommonHeight: flags.CommonHeight,
-		Builds: flags.Builds, Upgrade: flags.Upgrade, EarliestHeight: r.Uint64(),
+		Builds: flags.Builds, ApprovedRelays: flags.ApprovedRelays, Upgrade: flags.Upgrade, EarliestHeight: r.Uint64(),
 		Version: r.Uint32(), Parameters: readParameters(r), Validators: readList(r, stake.MaxValidators, readValidator),
 		Operators: readList(r, math.MaxInt, func(r *wire.Reader) Operator {
 			operator := readOperatorKey(r)
@@ -236,8 +248,7 @@ func Read(r *wire.Reader) *Epoch {
 		Inherited: readList(r, math.MaxInt, func(r *wire.Reader) genesis.Bytes { return slices.Clone(r.Bytes(MaxAmendmentSize)) }),
 		Threshold: r.Uint32(), Serial: r.Uint64(), UpgradeSerial: r.Uint64(),
 	}
-	_, err := stake.NewTable(e.stakes())
-	if err = cmp.Or(err, e.Parameters.Validate()); err != nil {
+	if err := cmp.Or(e.Parameters.Validate(), genesis.CheckApprovedRelays(e.ApprovedRelays, len(e.Validators)), e.checkRelaysCanCheck(e.stakes())); err != nil {
 		r.Fail(err.Error())
 	} else if slices.ContainsFunc(e.Builds.Canaries, func(canary stake.Index) bool { return int(canary) >= len(e.Validators) }) {
 		r.Fail("a canary is no validator")

@@ -128,6 +128,12 @@ func (u *Upgrade) apply(next *Epoch, serial uint64) error {
 	if err := validate(); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
+	if u.Parameters.CheckPercent(u.Version) > next.Parameters.CheckPercent(next.Version) {
+		stricter := Epoch{Version: u.Version, Parameters: u.Parameters, ApprovedRelays: next.ApprovedRelays}
+		if err := stricter.checkRelaysKeepPromises(next.stakes()); err != nil {
+			return err
+		}
+	}
 	next.Version, next.Parameters, next.UpgradeSerial = u.Version, u.Parameters, serial
 	next.Upgrade, next.EarliestHeight = true, max(next.EarliestHeight, u.Height)
 	return nil

@@ -149,7 +149,7 @@ func (e *Epoch) Restart(scheme chain.Scheme, change *Change) (next, started *Epo
 	if err := next.setStakes(r.Stakes); err != nil {
 		return nil, nil, err
 	}
-	return next, started, checkStakes(next.stakes())
+	return next, started, next.checkRelaysCanCheck(next.stakes())
 }
 
 // append gives a restart the outer form of an amendment, so that an older build says that it is of an unknown kind.

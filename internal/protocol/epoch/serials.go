@@ -11,7 +11,7 @@ type Serials struct {
 // Before returns the After that a new amendment with these terms must have.
 func (s Serials) Before(terms Terms) uint64 {
 	switch terms := terms.(type) {
-	case *SetStakes, *SetOperators, *SetBuilds:
+	case *SetStakes, *SetOperators, *SetBuilds, *SetRelays:
 		return s.Table
 	case *Upgrade:
 		return s.Upgrade

@@ -57,7 +57,7 @@ func (s *SetStakes) apply(next *Epoch, serial uint64) error {
 		}
 		amended.Validators = append(amended.Validators, row)
 	}
-	if err := checkStakes(amended.stakes()); err != nil {
+	if err := next.checkRelaysKeepPromises(amended.stakes()); err != nil {
 		return err
 	}
 	next.Validators, next.Serial = amended.Validators, serial

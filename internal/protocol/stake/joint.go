@@ -6,7 +6,7 @@ package stake
 func Joint(old, next *Table) *Table {
 	stakes := make([]uint64, next.Len())
 	copy(stakes, old.stakes)
-	return &Table{stakes: stakes, total: old.total, old: old, next: next}
+	return &Table{stakes: stakes, total: old.total, old: old, next: next, approved: old.approved}
 }
 
 // Columns returns the old and the new table of a joint table. For any other table, it returns that table twice.

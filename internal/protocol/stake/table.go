@@ -23,6 +23,8 @@ type Table struct {
 	total  uint64
 	// old and next are the columns of a joint table, and nil in any other.
 	old, next *Table
+	// approved are the only validators that may keep a ledger. If it is nil, any may.
+	approved Set
 }
 
 // The reasons for which stakes make no table.
@@ -89,10 +91,22 @@ func (t *Table) Largest() []Index {
 	return order
 }
 
-// LargestHolding returns the fewest of the largest validators that hold the given stake together. If those are fewer
+// Approving returns the table in which only some validators may keep a ledger, or any if there are none.
+func (t *Table) Approving(validators []Index) *Table {
+	limited := *t
+	limited.approved = SetOf(validators...)
+	return &limited
+}
+
+// Eligible is Largest, without those that may not keep a ledger.
+func (t *Table) Eligible() []Index {
+	return slices.DeleteFunc(t.Largest(), func(validator Index) bool { return len(t.approved) > 0 && !t.approved.Has(validator) })
+}
+
+// LargestHolding returns the fewest of the Eligible that hold the given stake together, or else all of them. If those are fewer
 // than atLeast, it returns the largest atLeast.
 func (t *Table) LargestHolding(share uint64, atLeast int) []Index {
-	order := t.Largest()
+	order := t.Eligible()
 	var held uint64
 	for count, validator := range order {
 		if count >= atLeast && held >= share {

@@ -4,7 +4,7 @@ import { Calendar, encodeHours } from "./calendar.js";
 import { parseObject } from "./json.js";
 import { type Predecessor, encodePredecessor, inherit, predecessorShape } from "./predecessor.js";
 import { type Shape, decimal, flag, listOf, objectOf, optional, text, whole } from "./shape.js";
-import { type Format, type Parameters, type Table, type Validator, formatOf, isFlag, makeTable, parameterNames } from "./table.js";
+import { type Format, type Parameters, type Table, type Validator, approving, formatOf, isFlag, makeTable, parameterNames } from "./table.js";
 import { check, fromHex, hash, join, list, sized, u32, u64, u8 } from "./wire.js";
 
 /** A Genesis is also the table of epoch 0. */
@@ -33,7 +33,7 @@ const fileShape = (format: Format): Shape => objectOf({
     tolerances: optional(listOf(objectOf({ currency: text, threshold: optional(decimal), small: optional(decimal), large: optional(decimal) }))),
     max_open: optional(whole), max_accounts: optional(whole), max_positions: optional(whole),
   })),
-  predecessor: optional(predecessorShape), protocol_version: optional(whole),
+  predecessor: optional(predecessorShape), protocol_version: optional(whole), approved_relays: optional(listOf(whole)),
 });
 
 /** parseGenesis takes the file's text, since JSON.parse would round its member ids. */
@@ -42,7 +42,7 @@ export function parseGenesis(json: string): Genesis {
   check(file.validators?.length > 0, "this is not a genesis file");
   const format = formatOf(file.parameters ?? {});
   fileShape(format)(file, "the genesis file");
-  const validators: Validator[] = file.validators.map(parseValidator);
+  const validators = approving(file.validators.map(parseValidator), file.approved_relays ?? []);
   const id = chainId(file, validators);
   const parameters = Object.fromEntries(parameterNames[format].map((name) => [name, Number(file.parameters[name])])) as Parameters;
   const predecessor = file.predecessor && inherit(file.predecessor, validators);
@@ -90,7 +90,7 @@ function encodeSettlement({ day_ms, closed_at_weekends, holidays, tolerances, ma
   return rules.some((byte) => byte !== 0) ? join(["tidewater/settlement", rules]) : new Uint8Array();
 }
 
-function chainId({ name, bic, time_ms, parameters, members, roles, settlement, opening, predecessor, protocol_version }: Record<string, any>, validators: Validator[]): Uint8Array {
+function chainId({ name, bic, time_ms, parameters, members, roles, settlement, opening, predecessor, protocol_version, approved_relays }: Record<string, any>, validators: Validator[]): Uint8Array {
   const ids = (role: bigint[] | null) => list(role ?? [], (id) => [u64(id)]);
   return hash(
     "tidewater/genesis", sized(name), sized(bic ?? ""), u64(time_ms),
@@ -103,5 +103,6 @@ function chainId({ name, bic, time_ms, parameters, members, roles, settlement, o
     ...(roles.key_recovery_delay_ms > 0n ? [u32(roles.key_recovery_delay_ms)] : []),
     predecessor ? encodePredecessor(predecessor) : "",
     protocol_version === undefined ? "" : join(["tidewater/version", u32(protocol_version)]),
+    approved_relays?.length ? join(["tidewater/relays", list<bigint>(approved_relays, (validator) => [u32(validator)])]) : "",
   );
 }

@@ -12,6 +12,8 @@ export interface Validator {
   networkKey: Uint8Array;
   /** Where it serves desks, if it has said so on the chain. */
   api?: string;
+  /** Once any validator is approved, no other can be a relay. */
+  isApproved?: boolean;
 }
 
 const sharedParameters = [
@@ -72,13 +74,21 @@ function chooseRelays(validators: Validator[], totalStake: bigint, parameters: P
   const needed = percent(checkPercent(parameters, version)) + (totalStake - 1n) / 3n;
   const relays: number[] = [];
   let held = 0n;
-  for (const validator of largestFirst) {
+  const anyMay = !validators.some((each) => each.isApproved);
+  for (const validator of largestFirst.filter((index) => anyMay || validators[index].isApproved)) {
     const wantsSlack = relays.length < parameters.preferred_relays && held < percent(parameters.relay_stake_percent);
     if (relays.length >= atLeast && held >= needed && !wantsSlack) break;
     relays.push(validator);
     held += validators[validator].stake;
   }
   return relays;
+}
+
+/** approving gives the validators with a new list of those that may be relays. */
+export function approving(validators: Validator[], numbers: bigint[]): Validator[] {
+  check(numbers.every((each, i) => each < validators.length && (i === 0 || each > numbers[i - 1])), "the approved relays are not validators in rising order");
+  const approved = new Set(numbers.map(Number));
+  return validators.map(({ isApproved: _, ...each }, index) => (approved.has(index) ? { ...each, isApproved: true } : each));
 }
 
 /** holders gives the numbers of the validators that have stake. */
@@ -185,6 +195,9 @@ const amend: Record<number, (draft: Draft, terms: Reader) => void> = {
     terms.list(maxBuilds, () => terms.text()); // and withdrawn
     terms.list(maxValidators, () => terms.varint()); // the canaries
     terms.take(4 + 1); // the time of a trial, and whether this is urgent
+  },
+  9: function setRelays(draft, terms) {
+    draft.validators = approving(draft.validators, terms.list(maxValidators, () => terms.varint()));
   },
 };
 
