@@ -20,7 +20,7 @@ import (
 // redialsAtOnce sets how often relays that are down are dialled. The first redialsAtOnce in the line are dialled every
 // redialTime, the next as many half as often, the next a third as often, and so on. That keeps a client's work small
 // when 1,500 relays are down.
-const redialsAtOnce = 4 * poolSize
+const redialsAtOnce = 3 * poolSize / 2
 
 // maxHandshakes bounds the relays of the line that are being called at once. On a starved machine every handshake is
 // slow, and to call ever more stand-ins would only starve it further.
@@ -76,13 +76,17 @@ func (n *candidate) isReturning(now time.Time) bool {
 }
 
 // head returns the line up to the last member of the pool, with the failing and the returning nodes that are ahead of it.
+// Only so many of those have stand-ins, since after a power cut all are returning.
 func (p *nodePool) head() []*candidate {
-	up := 0
+	up, returning := 0, 0
 	for place, node := range p.candidates {
-		if up == poolSize {
+		switch {
+		case up == poolSize:
 			return p.candidates[:place]
-		}
-		if !node.failing && !node.isReturning(p.reviewedAt) {
+		case node.failing:
+		case returning < poolSize/2 && node.isReturning(p.reviewedAt):
+			returning++
+		default:
 			up++
 		}
 	}

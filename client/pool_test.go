@@ -152,3 +152,14 @@ func banEveryRelay(t *testing.T, final uint64) {
 		}
 	}
 }
+
+func TestAfterAPowerCutTheClientDoesNotConnectToEveryRelayThatReturns(t *testing.T) {
+	c, now := lineOf(slices.Repeat([]float64{1}, 200)), time.Now()
+	c.reviewedAt = now
+	for _, node := range c.candidates {
+		node.awayAt = now
+	}
+	if connected := len(c.head()); connected <= poolSize || connected > 2*poolSize {
+		t.Errorf("it connects to %d", connected)
+	}
+}
