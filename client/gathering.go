@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -120,6 +121,9 @@ func (c *Client) depart(g *gathering) {
 		return
 	}
 	items := c.gatherings.end(g)
+	if slices.ContainsFunc(items, func(it *item) bool { return it.wasRegathered }) {
+		slices.SortStableFunc(items, func(a, b *item) int { return cmp.Compare(a.submittedAt, b.submittedAt) })
+	}
 	c.senders.count(g.sender, len(items)) // A key may be slow, and what comes meanwhile should be gathered.
 	c.mutex.Unlock()
 
@@ -148,6 +152,27 @@ func (c *Client) findHeldUp(now time.Time) {
 				c.heldUp = map[uint64]bool{}
 			}
 			c.heldUp[s.sender] = true
+		}
+	}
+}
+
+// regather puts a sender's small envelopes that have found no room back in its gathering, all but the oldest. Each would
+// otherwise take a turn at a full relay. It does so only once for each instruction, since keys may be slow.
+func (c *Client) regather() {
+	canRegather := func(it *item) bool { return it.gathered && !it.fixed && !it.wasRegathered && it.steppedAt == 0 }
+	var hasOne map[uint64]bool
+	for _, s := range c.queue {
+		switch {
+		case !s.foundNoRoom || s.isReplicated || s.outstanding == 0:
+		case !hasOne[s.sender]:
+			if hasOne == nil {
+				hasOne = map[uint64]bool{}
+			}
+			hasOne[s.sender] = true
+		case len(s.copies) == 0 && s.outstanding == len(s.items) && s.disputed == 0 && len(s.items) < largeEnvelope && count(s.items, canRegather) == len(s.items):
+			for _, it := range s.items {
+				c.signAgain(s, it).wasRegathered = true
+			}
 		}
 	}
 }

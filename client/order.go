@@ -20,8 +20,8 @@ type order struct {
 	signers []instruction.Signer
 	// fixed says that the instruction bears a signature whose key the client lacks, or one under a cosigner's ref, so that it can't be signed again.
 	fixed bool
-	// gathered says that it was submitted with SignWith.
-	gathered bool
+	// gathered says that it was submitted with SignWith. wasRegathered says that it has been gathered again: see regather.
+	gathered, wasRegathered bool
 	// submittedAt, in Unix milliseconds, is what each copy's signatures give as their time. A later one would keep a desk
 	// with a fast clock waiting afresh for each copy.
 	submittedAt int64

@@ -61,6 +61,7 @@ func (c *Client) reviewSubmissions(now time.Time) []answer {
 	c.handOut(true, now)
 	c.handOut(false, now)
 	c.findHeldUp(now)
+	c.regather()
 	c.askForRoom(now)
 	c.probe(now)
 	return answers

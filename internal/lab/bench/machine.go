@@ -15,7 +15,7 @@ import (
 // host or the desks took, and a machine that stands still looks like a slow network.
 func (r *run) sampleMachine(ctx context.Context) {
 	const gap workload.Millis = 1000
-	for due := r.now(); r.sleepUntil(ctx, due) == nil; due = r.now()/gap*gap + gap {
+	for due := r.now(); r.sleepUntil(ctx, due) == nil; {
 		woke := r.now()
 		sample, err := readMachine()
 		if err != nil {
@@ -23,6 +23,7 @@ func (r *run) sampleMachine(ctx context.Context) {
 		}
 		sample.At, sample.Host, sample.Overslept = woke, r.Devnet.Host, woke-due
 		r.record.Machine.Add(sample)
+		due = woke/gap*gap + gap // It may have stood still since it woke.
 	}
 }
 

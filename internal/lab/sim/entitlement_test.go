@@ -45,11 +45,14 @@ func TestARelayServesOnlyAFewOfTheLeavesThatVoteEverywhere(t *testing.T) {
 	watch := w.spy()
 	w.warmUp()
 	came, served := make([]stake.Set, manyRelays), make([]stake.Set, manyRelays)
+	votesSent := map[[2]stake.Index]int{}
 	watch.onMessages(func(from, to stake.Index, message overlay.Message) {
 		if votes, are := message.(*overlay.Votes); are && from < manyRelays {
 			for _, ballot := range votes.Ballots {
 				served[from].Add(ballot.Signer)
 			}
+		} else if are {
+			votesSent[[2]stake.Index{from, to}]++
 		} else if from < manyRelays {
 			served[from].Add(to)
 		}
@@ -70,6 +73,11 @@ func TestARelayServesOnlyAFewOfTheLeavesThatVoteEverywhere(t *testing.T) {
 		others := slices.DeleteFunc(slices.Collect(strangers.All()), served[relay].Has)
 		if strangers.Len() <= guests || strangers.Len()-len(others) != guests {
 			t.Errorf("%d leaves came to relay %d that were not entitled to it, and it turned away %d", strangers.Len(), relay, len(others))
+		}
+		for _, leaf := range others {
+			if sent := votesSent[[2]stake.Index{leaf, stake.Index(relay)}]; sent > 70 {
+				t.Fatalf("leaf %d has sent %d votes to relay %d, which has turned it away", leaf, sent, relay)
+			}
 		}
 	}
 }

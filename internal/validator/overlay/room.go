@@ -20,6 +20,8 @@ var (
 	leafQuota  = quota.Quota{AtOnce: 384, PerHeight: 8, PerTimeout: 12}
 	// strangerQuota is for a leaf that has no right to be served here. An honest one soon goes elsewhere, but it may bring a quarter of a megabyte of handovers.
 	strangerQuota = quota.Quota{AtOnce: 96, PerTimeout: 0.3}
+	// strayQuota is for a stranger's votes, which count for nothing. An honest one sends a few before it has been turned away.
+	strayQuota = quota.Quota{AtOnce: 12, PerTimeout: 0.3}
 )
 
 // Charge counts a message of so many bytes that Receive has just taken, and returns how long its sender's link should go unread.
@@ -30,9 +32,12 @@ func (r *Router) Charge(from stake.Index, size int) time.Duration {
 	} else if r.relay != nil && (r.subscribers.has(from) || r.relay.room.mayInsist(from)) {
 		allowed = leafQuota
 	}
-	// The timeout that this validator goes by may have stretched further than the peer's.
-	timeout := r.network().Parameters.IterationTimeout.Duration()
-	return r.quotas.Charge(from, size, allowed, quota.Moment{Now: r.clock.Now, Height: r.core.Attempt().Height, Timeout: timeout})
+	return r.quotas.Charge(from, size, allowed, r.moment())
+}
+
+// moment has the configured timeout, since the one that this validator goes by may have stretched further than the peer's.
+func (s *station) moment() quota.Moment {
+	return quota.Moment{Now: s.clock.Now, Height: s.core.Attempt().Height, Timeout: s.network().Parameters.IterationTimeout.Duration()}
 }
 
 // A room chooses which leaves a relay serves.
@@ -44,6 +49,17 @@ type room struct {
 	// turnedAway are the leaves that it had no room for and has not called back. recallAt is when it may next call some.
 	turnedAway []stake.Index
 	recallAt   time.Time
+	strays     quota.Buckets
+}
+
+// ignore takes a message from a leaf that is not served. A stranger that keeps voting here is banned. To leave its link unread
+// would not do: the kernel still takes a minute's worth of votes, and 400 faulty leaves can send each relay 2,000 a second.
+// A vote under other tables doesn't count, since one of the two may not know who the relays are.
+func (r *room) ignore(leaf stake.Index, message Message) {
+	votes, areVotes := message.(*Votes)
+	if areVotes && votes.Statement.Electorate == r.network().Electorate && r.strays.Charge(leaf, 0, strayQuota, r.moment()) > 0 && !r.mayInsist(leaf) {
+		r.ban(leaf, "it keeps voting at a relay that does not serve it")
+	}
 }
 
 // mayInsist reports whether a leaf is entitled to this relay, and so could insist on being served even if the relay
