@@ -1,4 +1,4 @@
-// The draw of an iteration's committee: docs/specification/receipts.md.
+// The draws of an iteration's committee, and of the batchers: docs/specification/receipts.md and protocol.md.
 
 import { type Table, holders } from "./table.js";
 import { Reader, hash, u32, u64 } from "./wire.js";
@@ -33,4 +33,25 @@ export function drawCommittee(chainId: Uint8Array, table: Table, height: bigint,
     seats[line[place]]++;
   }
   return seats;
+}
+
+const [batcherCount, dutyPercent] = [32, 60n];
+
+/** drawBatchers gives the relays that desks prefer. Each relay that has desks costs every other some packets for each block. */
+export function drawBatchers(chainId: Uint8Array, { validators, totalStake, relays }: Table): number[] {
+  const dutyAt = (cap: bigint, relay: number) => (validators[relay].stake < cap ? validators[relay].stake : cap);
+  const sumAt = (cap: bigint) => relays.reduce((sum, relay) => sum + dutyAt(cap, relay), 0n);
+  let cap = 1n;
+  for (let high = totalStake; cap < high;) {
+    const middle = (cap + high) / 2n;
+    if (100n * sumAt(middle) >= totalStake * dutyPercent) high = middle;
+    else cap = middle + 1n;
+  }
+  const [stream, order, count] = [words(hash("tidewater/batchers", chainId, u64(0n), u32(0))), [...relays], Math.min(relays.length, batcherCount)];
+  for (let next = 0, left = sumAt(cap); next < count; left -= dutyAt(cap, order[next++])) {
+    let drawn = next;
+    for (let point = (stream.next().value * left) >> 64n; point >= dutyAt(cap, order[drawn]); drawn++) point -= dutyAt(cap, order[drawn]);
+    [order[next], order[drawn]] = [order[drawn], order[next]];
+  }
+  return order.slice(0, count);
 }

@@ -20,6 +20,8 @@ import type { Speaker } from "./trust.js";
 import { UsedRefs } from "./used.js";
 import { check, fromBase64 } from "./wire.js";
 
+const witnessedBlocks = 2048;
+
 /** A Desk sees each order through to its ending. */
 export class Desk implements Referee {
   private readonly outbox: Outbox;
@@ -35,6 +37,8 @@ export class Desk implements Referee {
   private readonly saidUsed = new Map<string, Order[]>();
   /** The receipts by a retired table that nodes have shown for an order. */
   private readonly shown = new WeakMap<Order, Map<string, { speaker: Speaker; answer: Receipt }>>();
+  /** The blocks that were verified when they were new, the oldest first. They stay true, whoever has their table's keys later. */
+  private readonly witnessed = new Set<string>();
 
   constructor(private readonly nodes: Nodes) {
     this.outbox = new Outbox(nodes.line.length, (orders, pair) => this.send(orders, pair));
@@ -97,6 +101,7 @@ export class Desk implements Referee {
     // The chain before a migration could use a ref twice, so one use there hides no other.
     if (!order.isBoundBy(receipt) || isInherited(this.nodes.verifier.genesis, receipt)) return false;
     if (this.mayBeForged(order, receipt) && !(this.isShownByCredible(order, receipt, speaker) && (!order.reader || order.lacksHistory))) return false;
+    this.witness(receipt);
     const wasOpen = order.step !== undefined;
     order.take(receipt);
     if (order.step && !wasOpen && !order.ended) this.follow(order, receipt.block.height);
@@ -104,8 +109,20 @@ export class Desk implements Referee {
   }
 
   /** A table signs no block that is dated after its retirement. So if a block is as new as the order, its table was in force until just now. */
-  private mayBeForged(order: Order, { block }: Receipt): boolean {
-    return this.nodes.isByRetiredTable(block) && block.timeMs < order.submittedAtMs - this.nodes.verifier.history.latest.parameters.clock_tolerance_ms;
+  private mayBeForged(order: Order, { block, file }: Receipt): boolean {
+    return this.nodes.isByRetiredTable(block) && block.timeMs < order.submittedAtMs - this.toleranceMs && !this.witnessed.has(file.block_hash);
+  }
+
+  private get toleranceMs(): number {
+    return this.nodes.verifier.history.latest.parameters.clock_tolerance_ms;
+  }
+
+  /** To a slow clock an old block looks new, so a block from the future ends the trust in all that came before it. */
+  private witness({ block, file }: Receipt): void {
+    const ageMs = Date.now() - Number(block.timeMs);
+    if (ageMs < -this.toleranceMs) this.witnessed.clear();
+    else if (ageMs <= this.toleranceMs && !this.nodes.isByRetiredTable(block)) this.witnessed.add(file.block_hash);
+    if (this.witnessed.size > witnessedBlocks) this.witnessed.delete(this.witnessed.values().next().value!);
   }
 
   /** isShownByCredible notes who has shown a receipt. It stands in for the history, for a caller with no key that may read that. */

@@ -1,6 +1,7 @@
 // The nodes that a client can ask, and what all its calls share.
 
 import { listedNodes, nodeOf, relayNodes, withoutSlash } from "./addresses.js";
+import { drawBatchers } from "./committee.js";
 import type { FinalBlock } from "./finality.js";
 import { Followers } from "./followers.js";
 import { MissingHandover, epochOf } from "./history.js";
@@ -61,6 +62,8 @@ const minGapMs = 640;
 const usualGapMs = 2_000;
 /** Beyond the gap between blocks, for an instruction to reach the proposer and its block to be decided. */
 const decisionMs = 1_200;
+/** As many as a backlog starts at. */
+const preferredBatchers = 8;
 /** Enough for a clock that is a little off. */
 const tokenLifeMs = 300_000;
 
@@ -104,6 +107,7 @@ export class Nodes {
   private readonly listed = new Map<number, string>();
   private readonly numbers = new Map<string, number>();
   private readonly nameless = new Set<string>();
+  private batchers = new Set<string | undefined>();
   private hasSifted = false;
   private searchedAt = -Infinity;
   /** The newest block that a node has shown, with the last epoch that was known then, how often one was asked for, and when last. */
@@ -146,6 +150,13 @@ export class Nodes {
     for (const relay of table.relays) this.numbers.set(nodeOf(table, this.listed, relay) ?? "", relay);
     this.line.splice(0, Infinity, ...new Set([...this.line.filter((node) => relays.includes(node)), ...relays]));
     this.followers.lineUp(relays);
+    this.batchers = new Set(drawBatchers(this.verifier.genesis.chainId, table).map((relay) => nodeOf(table, this.listed, relay)));
+  }
+
+  /** sendingLine has a few batchers first, unless they have been slow, and so are in the back half of the line. */
+  sendingLine(): string[] {
+    const first = this.line.slice(0, this.line.length / 2).filter((node) => this.batchers.has(node)).slice(0, preferredBatchers);
+    return [...new Set([...first, ...this.line])];
   }
 
   async call(node: string, method: string, request: object, signal: AbortSignal, token?: string, identified?: (key: string) => void, sentAtMs?: number): Promise<any> {

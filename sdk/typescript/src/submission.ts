@@ -78,7 +78,8 @@ export class Submission {
     if (this.pending.length === 0) return this.finish();
     if (waitedMs >= (this.waits + 1) * this.nodes.sendingPatienceMs) this.losePatience();
     const copies = Math.min(maxCopies, Math.max(firstCopies + copiesPerWait * this.waits, 1 + Math.floor(waitedMs / this.nodes.gapMs)));
-    const line = [...this.nodes.line.slice(firstCopies * this.pair), ...this.nodes.line.slice(0, firstCopies * this.pair)];
+    const line = this.nodes.sendingLine();
+    line.push(...line.splice(0, firstCopies * this.pair));
     for (const node of this.calls.free(line).slice(0, Math.max(0, copies - this.calls.open.size - this.referrers()))) void this.call(node);
   }
 

@@ -6,6 +6,7 @@ import { join } from "node:path";
 import { mock, test } from "node:test";
 import { setImmediate } from "node:timers/promises";
 import { Client, Invalid, MissingHandover, Verifier, parseGenesis, relayNodes, verifyAuthorisation, verifyStatement } from "../src/index.js";
+import { Nodes } from "../src/nodes.js";
 import { loadVerifier } from "../src/pinned.js";
 import { applyChange, readChange } from "../src/table.js";
 import { Reader, join as joinBytes, list, sized, toBase64, u32, u64, u8, varint } from "../src/wire.js";
@@ -89,6 +90,26 @@ test("a client asks the node whose receipt names a later table", async () => {
   const post = async (url: string) => JSON.stringify(url.endsWith("/Submit") ? { statuses: [{ stage: "STAGE_FINAL", receipt: compact }] } : { handovers });
   const signatures = instruction.signatures.map((signer) => ({ ...signer, signature: new Uint8Array(64) }));
   assert.equal((await new Client({ genesis, nodes: ["https://node"], post }).submit({ ...instruction, signatures })).block.height, 99n);
+});
+
+test("a repeat takes a retired table's receipt on one node's word only if the client saw its block when that was new", async (t) => {
+  const { compact } = steps.find((step) => step.name === "a block of the table in force")!;
+  const aware = new Verifier(genesis);
+  aware.history.read(savedByGo);
+  const { instruction, block } = aware.verify(Buffer.from(compact!, "base64"));
+  const post = async () => JSON.stringify({ statuses: [{ stage: "STAGE_FINAL", receipt: compact }] });
+  const signed = { ...instruction, signatures: instruction.signatures.map((signer) => ({ ...signer, signature: new Uint8Array(64) })) };
+  let [laterMs, hasRetired] = [0, false];
+  t.mock.method(Date, "now", () => Number(block.timeMs) + laterMs);
+  t.mock.method(Nodes.prototype, "isByRetiredTable", () => hasRetired);
+  t.mock.method(Nodes.prototype, "awaitTime", async () => true);
+  const [prompt, tardy] = [0, 1].map(() => new Client({ verifier: aware, nodes: ["https://node"], post }));
+  await prompt.submit(signed);
+  laterMs = 30_000;
+  await tardy.submit(signed);
+  [laterMs, hasRetired] = [60_000, true];
+  assert.equal((await prompt.submit(signed, t.signal)).block.height, block.height);
+  await assert.rejects(tardy.submit(signed, AbortSignal.timeout(500)));
 });
 
 test("a client forgets the time that a table has shown it, once that table has retired", async (t) => {
