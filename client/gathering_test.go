@@ -176,3 +176,38 @@ func TestTermsCountAsTheyWereAtTheCall(t *testing.T) {
 		}
 	})
 }
+
+func TestSmallEnvelopesWithoutRoomAreGatheredAgainOnceAndInOrder(t *testing.T) {
+	c, now := offlineClient(), time.UnixMilli(1_800_000_000_000)
+	c.ctx, c.simulation = t.Context(), &Simulation{Now: func() time.Time { return now }, After: func(time.Duration, func()) {}}
+	c.links, c.backlogged = nil, true
+	submit := func(ref string) {
+		now = now.Add(time.Millisecond)
+		must.Succeed(t, c.Submit(t.Context(), &instruction.Instruction{Kind: instruction.Void, By: 1, Ref: ref}, nil, SignWith(payer)))
+	}
+	departAll := func() {
+		for _, g := range c.gatherings {
+			c.depart(g)
+		}
+	}
+	for _, ref := range []string{"a", "b", "c"} {
+		submit(ref)
+		departAll()
+	}
+	submit("d")
+	c.reviewSubmissions(now)
+	c.heldUp = nil
+	departAll()
+	c.reviewSubmissions(now)
+	c.reviewSubmissions(now)
+	var envelopes []string
+	for _, s := range c.queue {
+		envelopes = append(envelopes, "")
+		for _, it := range s.items {
+			envelopes[len(envelopes)-1] += it.instruction().Ref
+		}
+	}
+	if fmt.Sprint(envelopes) != "[a bcd]" {
+		t.Errorf("the envelopes are %v", envelopes)
+	}
+}

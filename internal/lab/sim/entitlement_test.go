@@ -45,14 +45,11 @@ func TestARelayServesOnlyAFewOfTheLeavesThatVoteEverywhere(t *testing.T) {
 	watch := w.spy()
 	w.warmUp()
 	came, served := make([]stake.Set, manyRelays), make([]stake.Set, manyRelays)
-	votesSent := map[[2]stake.Index]int{}
 	watch.onMessages(func(from, to stake.Index, message overlay.Message) {
 		if votes, are := message.(*overlay.Votes); are && from < manyRelays {
 			for _, ballot := range votes.Ballots {
 				served[from].Add(ballot.Signer)
 			}
-		} else if are {
-			votesSent[[2]stake.Index{from, to}]++
 		} else if from < manyRelays {
 			served[from].Add(to)
 		}
@@ -75,8 +72,8 @@ func TestARelayServesOnlyAFewOfTheLeavesThatVoteEverywhere(t *testing.T) {
 			t.Errorf("%d leaves came to relay %d that were not entitled to it, and it turned away %d", strangers.Len(), relay, len(others))
 		}
 		for _, leaf := range others {
-			if sent := votesSent[[2]stake.Index{leaf, stake.Index(relay)}]; sent > 70 {
-				t.Fatalf("leaf %d has sent %d votes to relay %d, which has turned it away", leaf, sent, relay)
+			if w.machines[relay].process.link(leaf).connections < 2 {
+				t.Fatalf("relay %d never hung up on leaf %d, which it does not serve", relay, leaf)
 			}
 		}
 	}

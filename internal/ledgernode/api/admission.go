@@ -22,6 +22,9 @@ func (s *Server) admit(ctx context.Context, sent *submission) error {
 	if flooding && s.hasNoRoomForNew(ctx, sent) {
 		return errFlooding
 	}
+	size := int64(sizeOf(sent.arrivals))
+	s.atDoor.Add(size)
+	defer s.atDoor.Add(-size)
 	opened := s.backend.Ledger.Final().Height
 	sent.isTailed = sent.tails(opened + 1)
 	if err := s.check(ctx, sent); err != nil {
@@ -91,9 +94,10 @@ func (s *Server) isFlooding(ctx context.Context, arrivals []*arrival) (flooding 
 	return s.usePool(ctx, func() { flooding = s.backend.Pool.Flooding(sealed) }) != nil || flooding
 }
 
+// hasRoom says no while much is at the door. The pool has yet to count that, and would invite many more than it can take.
 func (s *Server) hasRoom(ctx context.Context, asked *v1.RoomRequest) (has bool) {
 	connectionOf(ctx).account.charge(repeatPrice)
-	return s.usePool(ctx, func() { has = s.backend.Pool.Room(asked.Member, int(asked.Bytes)) }) == nil && has
+	return s.atDoor.Load() < int64(cores)*ridersBytes && s.usePool(ctx, func() { has = s.backend.Pool.Room(asked.Member, int(asked.Bytes)) }) == nil && has
 }
 
 func (s *Server) submit(ctx context.Context, envelopes []*instruction.Envelope, replicated func()) (err error) {

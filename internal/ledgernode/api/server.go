@@ -154,6 +154,8 @@ type Server struct {
 	toPool   riders[func()]
 	// appointments are for the desks that are refused for lack of room.
 	appointments appointments
+	// atDoor is the bytes of the submissions that are being checked, or wait for that.
+	atDoor atomic.Int64
 }
 
 // New returns a server that is not yet listening.

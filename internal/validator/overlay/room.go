@@ -57,7 +57,7 @@ type room struct {
 // A vote under other tables doesn't count, since one of the two may not know who the relays are.
 func (r *room) ignore(leaf stake.Index, message Message) {
 	votes, areVotes := message.(*Votes)
-	if areVotes && votes.Statement.Electorate == r.network().Electorate && r.strays.Charge(leaf, 0, strayQuota, r.moment()) > 0 && !r.mayInsist(leaf) {
+	if areVotes && r.core.IsValidator(leaf) && votes.Statement.Electorate == r.network().Electorate && r.strays.Charge(leaf, 0, strayQuota, r.moment()) > 0 && !r.mayInsist(leaf) {
 		r.ban(leaf, "it keeps voting at a relay that does not serve it")
 	}
 }
