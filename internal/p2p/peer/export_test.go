@@ -13,3 +13,6 @@ func (t *Transport) Crowd() { t.unfinished.Add(maxUnfinished) }
 func (t *Transport) AllowAnyNumberOfCalls(peer stake.Index) { t.link(peer).calls.SetLimit(rate.Inf) }
 
 const SilenceTime = silenceTime
+
+// NewPass is newPass.
+var NewPass = newPass

@@ -178,3 +178,19 @@ func TestStrangersHandshakesAreRationed(t *testing.T) {
 		t.Errorf("500 were answered in %v", time.Since(began))
 	}
 }
+
+func TestABannedPeerThatShowsItsPassGetsNoHandshake(t *testing.T) {
+	r := record(t, 2)
+	config := r.posing(r.Configs[1].Key, 0)
+	config.NextProtos = append(config.NextProtos, peer.NewPass(r.Configs[1].Key, config.NextProtos[0], 0))
+	must.Get(tls.Dial("tcp", r.victim(), config)).Close()
+	for range 3 { // A ban may end while this test is starved.
+		r.Transports[0].Ban(1, "test")
+		socket, err := tls.Dial("tcp", r.victim(), config)
+		if err != nil {
+			return
+		}
+		socket.Close()
+	}
+	t.Error("it completed the handshake")
+}

@@ -128,7 +128,9 @@ func (t *Transport) answer(ctx context.Context, socket net.Conn, visit *visit) (
 		if err := t.protocols.checkOffer(hello.SupportedProtos); err != nil {
 			return nil, err
 		}
-		if b, found := t.bearerOf(hello.SupportedProtos, t.protocols.link, t.protocols.introduction); found && visit.sit(b) {
+		if b, found := t.bearerOf(hello.SupportedProtos, t.protocols.link, t.protocols.introduction); found && t.isBanned(b) {
+			return nil, errors.New("it is banned") // To hang up after the handshake would cost that, and have it call again at once.
+		} else if found && visit.sit(b) {
 			return nil, nil
 		}
 		s.socket.shift.pause()

@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"time"
 
 	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 	"golang.org/x/sync/semaphore"
@@ -62,6 +63,17 @@ func (t *Transport) bearerOf(offered []string, spoken ...string) (b bearer, foun
 	}
 	_, found = t.holderOf(known, b)
 	return b, found && voi.Verify(b.key[:], passMessage(b.protocol, callee), pass[len(b.key):])
+}
+
+func (t *Transport) isBanned(b bearer) bool {
+	holder, _ := t.holderOf(t.directory.Load(), b)
+	l := t.link(holder)
+	if l == nil || b.protocol != t.protocols.link {
+		return false
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return time.Now().Before(l.bannedUntil)
 }
 
 // holderOf returns whose key a caller shows. A key that has been replaced is good only for an introduction.
