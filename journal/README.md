@@ -144,6 +144,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [review-of-restarts](review-of-restarts.md) | A model-run review of the restart's model, Halt, draft and signing |
 | [review-of-cursors-and-checks](review-of-cursors-and-checks.md) | A model-run second reading of those reviews' fixes, and of bugs 930 and 931 |
 | [review-of-storage](review-of-storage.md) | A model-run review of ledgers and buckets across a restart |
+| [review-of-records-turns-and-batchers](review-of-records-turns-and-batchers.md) | A model-run review of flat trades, early turns, batchers and the merged audit |
 | [review-of-desks-at-a-restart](review-of-desks-at-a-restart.md) | A model-run review of how verifiers, clients, exports and gateways take a restart |
 | [review-of-fresh-reads](review-of-fresh-reads.md) | A model-run review of fresh reads and the sending time |
 | [review-of-cosigners](review-of-cosigners.md) | A model-run review of cosigners' refs and large books |
