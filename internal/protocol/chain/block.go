@@ -156,6 +156,8 @@ type Block struct {
 	// Ticket proves the proposer's right to propose in an iteration of emergency mode. It is nil in any other
 	// iteration.
 	Ticket *Ticket
+	// Deputy says which deputy of the first proposer has proposed in its place, counting from 1: see FirstProposers.
+	Deputy uint8
 	// Transition proves the proposer's right to name another electorate as Next. It is nil if the electorate doesn't
 	// change.
 	Transition *Transition
@@ -174,12 +176,12 @@ func (b *Block) HasItsContents() bool { return b.Contents == ContentsHash(b.Batc
 
 // Outline returns the block without its contents, which is all that a leaf sees of it.
 func (b *Block) Outline() *Block {
-	return &Block{Header: b.Header, Ticket: b.Ticket, Transition: b.Transition, Validation: b.Validation, Check: b.Check}
+	return &Block{Header: b.Header, Ticket: b.Ticket, Deputy: b.Deputy, Transition: b.Transition, Validation: b.Validation, Check: b.Check}
 }
 
 // Append appends the block's encoding.
 func (b *Block) Append(out []byte) []byte {
-	out = b.Transition.append(b.Ticket.append(b.appendContents(b.Header.Append(out))))
+	out = b.Transition.append(b.appendTurn(b.appendContents(b.Header.Append(out))))
 	return AppendOptional(AppendOptional(out, b.Validation), b.Check)
 }
 
@@ -195,7 +197,8 @@ func (b *Block) readContents(r *wire.Reader) {
 func ReadBlock(r *wire.Reader) *Block {
 	block := &Block{Header: ReadHeader(r)}
 	block.readContents(r)
-	block.Ticket, block.Transition = readTicket(r), readTransition(r)
+	block.readTurn(r)
+	block.Transition = readTransition(r)
 	block.Validation, block.Check = ReadOptional(r), ReadOptional(r)
 	return block
 }

@@ -69,6 +69,9 @@ func voteKeysOf(file *genesis.File) []*bls.PublicKey {
 // LongestGap is that of the network's parameters, in its version.
 func (n *Network) LongestGap() time.Duration { return n.Parameters.LongestGap(n.Version) }
 
+// IsPaced reports whether blocks may be short, with a gap that varies.
+func (n *Network) IsPaced() bool { return n.LongestGap() > n.Parameters.BlockInterval.Duration() }
+
 // VoteMessage returns the bytes that a vote signs. They include the epoch's ID, which commits to that epoch's table and
 // to every earlier table. So two validators' votes add up only if the validators agree on which table the electorate's
 // number stands for.

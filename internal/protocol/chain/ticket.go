@@ -63,7 +63,7 @@ func product(factors ...uint64) *big.Int {
 }
 
 // ProposerOf returns the proposer of a block that has one: the holder of its ticket, or else the relay that is drawn
-// for its iteration. It doesn't check the ticket: VerifyTicket does. If the block has no ticket and its electorate is
+// for its iteration, or that one's deputy. It doesn't check the ticket: VerifyTicket does. If the block has no ticket and its electorate is
 // unknown, the answer is an index that no validator has.
 func (n *Network) ProposerOf(block *Block) stake.Index {
 	if block.Ticket != nil {
@@ -73,7 +73,29 @@ func (n *Network) ProposerOf(block *Block) stake.Index {
 	if err != nil {
 		return stake.MaxValidators
 	}
-	return n.Proposer(block.Height, block.Iteration)
+	return n.Proposer(block.Height, block.Iteration+uint32(block.Deputy))
+}
+
+// With 30% of stake away, a first proposer and its deputies are all among it at one height in 400.
+const deputies = 4
+
+// FirstProposers returns the relays that may propose a height's iteration 0: its proposer, and then that one's deputies.
+//
+// While 30% of stake is away, three heights in ten would otherwise go to the tickets, which takes a fifth of a second more.
+// That is worth saving only if blocks are short. Deputies share one iteration, so at most one of their blocks is ratified,
+// and all of them together can do no more harm than a first proposer that equivocates.
+func (n *Network) FirstProposers(height uint64) []stake.Index {
+	proposers := []stake.Index{n.Proposer(height, 0)}
+	if n.hasDeputies() {
+		for deputy := range uint32(deputies) {
+			proposers = append(proposers, n.Proposer(height, 1+deputy))
+		}
+	}
+	return proposers
+}
+
+func (n *Network) hasDeputies() bool {
+	return n.IsPaced() && n.Parameters.SequentialIterations == 1 && n.Parameters.RollCall
 }
 
 // VerifyTicket reports whether a proposed block has the ticket that its iteration needs.
@@ -84,26 +106,32 @@ func (n *Network) VerifyTicket(block *Block) bool {
 	}
 	ticket, wave := block.Ticket, n.Wave(block.Iteration)
 	if ticket == nil {
-		return n.IsSequential(block.Iteration)
+		return n.IsSequential(block.Iteration) && (block.Deputy == 0 || n.hasDeputies())
 	}
 	iteration, won := n.TicketIteration(ticket, wave)
 	return won && iteration == block.Iteration &&
 		n.Keys.VerifyEach([]uint32{uint32(ticket.Proposer)}, n.TicketMessage(block.Height, wave), []bls.Signature{ticket.Signature})
 }
 
-func (t *Ticket) append(out []byte) []byte {
-	out = wire.AppendBool(out, t != nil)
-	if t == nil {
-		return out
+// appendTurn appends the proposer's right to propose: 0 for none, 1 and a ticket, or one more than a deputy's number.
+func (b *Block) appendTurn(out []byte) []byte {
+	switch {
+	case b.Ticket != nil:
+		return append(binary.BigEndian.AppendUint32(append(out, 1), uint32(b.Ticket.Proposer)), b.Ticket.Signature[:]...)
+	case b.Deputy > 0:
+		return append(out, 1+b.Deputy)
 	}
-	return append(binary.BigEndian.AppendUint32(out, uint32(t.Proposer)), t.Signature[:]...)
+	return append(out, 0)
 }
 
-func readTicket(r *wire.Reader) *Ticket {
-	if !r.Bool() {
-		return nil
+func (b *Block) readTurn(r *wire.Reader) {
+	switch kind := r.Byte(); {
+	case kind == 1:
+		b.Ticket = &Ticket{Proposer: stake.Index(r.Uint32())}
+		r.Fill(b.Ticket.Signature[:])
+	case kind > 1+deputies:
+		r.Fail("no such deputy")
+	case kind > 1:
+		b.Deputy = kind - 1
 	}
-	ticket := &Ticket{Proposer: stake.Index(r.Uint32())}
-	r.Fill(ticket.Signature[:])
-	return ticket
 }

@@ -1,6 +1,8 @@
 package overlay
 
 import (
+	"slices"
+
 	"github.com/tidewater-clearing/tidewater/internal/p2p/health"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
@@ -13,10 +15,14 @@ import (
 //
 // To skip a proposer, a relay only opens the next iteration early. It never refuses a block for a missing check-in,
 // and never requests an empty block sooner.
+//
+// If blocks are short, the first proposer has deputies. One checks in if all before it have missed the roll call. The
+// turn is then the first's that has checked in, and relays take no candidate from a later one.
 
 // checkIns knows which proposers are ready.
 type checkIns struct {
 	*station
+	presence *presence
 
 	// heights has the height at which each relay last checked in.
 	heights map[stake.Index]uint64
@@ -25,7 +31,7 @@ type checkIns struct {
 // skipsProposer reports whether an iteration's proposer has failed to check in, has lost its link or is banned. The
 // first check-in is enough if the height opened too soon for the second.
 func (c *checkIns) skipsProposer(height uint64, iteration uint32) bool {
-	proposer, attempt := c.network().Proposer(height, iteration), c.core.Attempt()
+	proposer, attempt := c.proposer(height, iteration), c.core.Attempt()
 	if proposer == c.self {
 		return !c.core.MayPropose() || c.core.Executed()+2 < height
 	}
@@ -56,14 +62,45 @@ func (c *checkIns) isProposer(height uint64) bool {
 			return true
 		}
 	}
+	for _, relay := range c.network().FirstProposers(height) {
+		if relay == c.self || c.isReady(relay, height) || !c.presence.isAbsent(relay) && c.state(relay) < health.Broken {
+			return relay == c.self
+		}
+	}
 	return false
+}
+
+// isReady reports whether a relay has checked in for a height, and may still be there.
+func (c *checkIns) isReady(relay stake.Index, height uint64) bool {
+	return c.heights[relay]+1 >= height && (relay == c.self || c.state(relay) < health.Broken)
+}
+
+// firstTurn returns the first of a height's first proposer and its deputies that is ready, or else the proposer.
+func (c *checkIns) firstTurn(height uint64) (deputy uint8, isReady bool) {
+	at := slices.IndexFunc(c.network().FirstProposers(height), func(relay stake.Index) bool { return c.isReady(relay, height) })
+	return uint8(max(at, 0)), at >= 0
+}
+
+// isOutOfTurn reports whether a candidate is a deputy's, though a relay before it is ready.
+func (c *checkIns) isOutOfTurn(candidate *chain.Block) bool {
+	deputy, isReady := c.firstTurn(c.core.Attempt().Height)
+	return isReady && deputy < candidate.Deputy && !slices.Contains(c.core.Missing(), candidate.Hash())
+}
+
+// proposer returns whose turn a sequential iteration is.
+func (c *checkIns) proposer(height uint64, iteration uint32) stake.Index {
+	if iteration == 0 {
+		deputy, _ := c.firstTurn(height)
+		iteration = uint32(deputy)
+	}
+	return c.network().Proposer(height, iteration)
 }
 
 // likelyProposer returns the first proposer of the next block of transfers that has checked in, or else the very first.
 func (c *checkIns) likelyProposer() stake.Index {
 	height := c.core.Attempt().Height | 1
 	for iteration := range c.network().Parameters.SequentialIterations {
-		if proposer := c.network().Proposer(height, iteration); c.heights[proposer]+1 >= height {
+		if proposer := c.proposer(height, iteration); c.heights[proposer]+1 >= height {
 			return proposer
 		}
 	}

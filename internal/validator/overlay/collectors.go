@@ -126,7 +126,7 @@ func (d *duties) proposerOf(statement chain.Statement, header *chain.Header) (pr
 	case statement.Kind == chain.Ready || statement.Kind == chain.Timely || statement.Height == 0:
 		return 0, false
 	case network.IsSequential(statement.Iteration):
-		return network.Proposer((statement.Height-1)|1, statement.Iteration), true
+		return network.Proposer((statement.Height-1)|1, statement.Iteration+uint32(d.deputyOf(statement, header))), true
 	case statement.Kind == chain.Request && d.core.Tip() != nil:
 		hash = d.core.Tip().Block
 	case header != nil && statement.Kind != chain.Validate: // A closing block or an emergency block.
@@ -143,6 +143,24 @@ func (d *duties) proposerOf(statement chain.Statement, header *chain.Header) (pr
 		return 0, false
 	}
 	return block.Ticket.Proposer, true
+}
+
+// deputyOf returns which deputy proposed the pair that a statement is about, or 0 if none is known to have.
+func (d *duties) deputyOf(statement chain.Statement, header *chain.Header) uint8 {
+	hash := statement.Block
+	if closing := d.core.Block(hash); closing != nil {
+		header = &closing.Header
+	}
+	if header != nil && chain.IsClosing(header.Height) {
+		hash = header.Parent
+	}
+	if candidate := d.core.Candidate(hash); candidate != nil {
+		return candidate.Block.Deputy
+	}
+	if block := d.core.Block(hash); block != nil {
+		return block.Deputy
+	}
+	return 0
 }
 
 func (d *duties) isSpared(relay stake.Index) bool {

@@ -5,7 +5,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
-// hints implements consensus.Hints. A leaf's core calls only Preselected, HasLead and HasLinkTo.
+// hints implements consensus.Hints. A leaf's core calls only Preselected, HasLead, FirstTurn and HasLinkTo.
 type hints struct{ *Router }
 
 func (h hints) Preselected() bool { return h.relay == nil }
@@ -14,6 +14,13 @@ func (h hints) HasLead() bool { return h.leaf != nil && h.uplinks.HasLead() }
 
 func (h hints) SkipProposer(height uint64, iteration uint32) bool {
 	return h.relay.checkIns.skipsProposer(height, iteration)
+}
+
+func (h hints) FirstTurn(height uint64) (deputy uint8) {
+	if h.relay != nil {
+		deputy, _ = h.relay.checkIns.firstTurn(height)
+	}
+	return deputy
 }
 
 func (h hints) Nonces() []chain.Hash {

@@ -59,7 +59,7 @@ func (p *pacing) sample() {
 	}
 	p.patience = 0
 	for _, relay := range p.network().Relays() {
-		if p.largestFirst(relay, p.self) < 0 && !p.isAbsent(relay) {
+		if p.largestFirst(relay, p.self) < 0 && !p.presence.isAbsent(relay) {
 			p.patience += rankWait
 		}
 	}
@@ -80,10 +80,6 @@ func (p *pacing) tell() {
 	}
 }
 
-func (p *pacing) isAbsent(relay stake.Index) bool {
-	return p.presence.present != nil && !p.presence.present.Has(relay)
-}
-
 // receiveNeed reports whether the gap has changed.
 func (p *pacing) receiveNeed(from stake.Index, need *Need) (news bool) {
 	p.needs.Hear(p.clock.Now, from, need.Gap)
@@ -102,7 +98,7 @@ func (p *pacing) remind(relay stake.Index) {
 func (p *pacing) chooseGap() (hasChanged bool) {
 	network, before := p.network(), p.waits.Gap()
 	stakeOf := func(relay stake.Index) uint64 {
-		if p.isAbsent(relay) || !network.Table.Has(relay) {
+		if p.presence.isAbsent(relay) || !network.Table.Has(relay) {
 			return 0
 		}
 		return network.Table.Of(relay)

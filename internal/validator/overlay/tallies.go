@@ -158,7 +158,9 @@ func (s *tallies) assemble(t *tally) *chain.Block {
 	block := &chain.Block{Validation: s.certificateOf(t.statement.As(chain.Validate))}
 	switch candidate, request := s.core.Candidate(t.statement.Block), s.core.Request(); {
 	case candidate != nil:
-		block.Header, block.Ticket, block.Transition = candidate.Block.Header, candidate.Block.Ticket, candidate.Block.Transition
+		validation := block.Validation
+		block = candidate.Block.Outline()
+		block.Validation = validation
 	case t.header != nil && request != nil && request.Statement == t.network.ValidationFor(t.header):
 		block.Header, block.Validation = *t.header, request
 	default:
