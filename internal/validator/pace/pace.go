@@ -18,20 +18,21 @@ import (
 )
 
 const (
-	// mostBusy is the share of its time that a machine aims to work. The rest is for a load that comes all at once, and for an outage.
-	mostBusy = 0.45
+	// mostBusy is the share of its time that a machine aims to work. Transfers take as much of it however long the
+	// gap is, so a lower aim has a peak lengthen the gap for next to no relief.
+	mostBusy = 0.62
 	// mostBusyIdle takes its place while blocks are empty. No desk waits for those, and the whole load may be yet to come.
-	mostBusyIdle = 0.28
+	mostBusyIdle = 0.3
 	// eased is the part of its need that a machine gets if it is among the slowest that an outage has left needed. It is
-	// then about 65% busy. So a need can be more than the longest gap.
-	eased = 0.58
+	// then about 80% busy. So a need can be more than the longest gap.
+	eased = 0.66
 	// steepness turns an excess of work into a longer gap. Work falls at most in proportion as the gap grows, so
 	// anything under 2 settles, and doesn't swing.
 	steepness = 1.5
 	// window is the least time that a reading covers. It always covers whole gaps.
 	window = 700 * time.Millisecond
 	// A need rises at once, and takes at least halfLife to halve.
-	halfLife = 8 * time.Second
+	halfLife = 4 * time.Second
 	// mostRest bounds a need, as a multiple of the time that a block and its closing block take. If a machine is still
 	// full when blocks take so little of its time, they are not the cause.
 	mostRest = 5
