@@ -131,8 +131,10 @@ func (v *voteWatch) releaseSaved() {
 		if v.lacks(vote) != "" {
 			return false
 		}
-		if v.world.judge.signed(v.process, vote.statement); v.world.play != nil {
-			v.world.play.noteVote(v.machine, vote.statement)
+		for _, statement := range v.meaningOf(vote.statement) {
+			if v.world.judge.signed(v.process, statement); v.world.play != nil {
+				v.world.play.noteVote(v.machine, statement)
+			}
 		}
 		return true
 	})
@@ -143,9 +145,27 @@ func (v *voteWatch) releaseSaved() {
 func (v *voteWatch) releaseSurvivors() {
 	for _, vote := range v.unsaved {
 		if v.isRecorded(vote.statement) {
-			v.world.judge.signed(v.process, vote.statement)
+			for _, statement := range v.meaningOf(vote.statement) {
+				v.world.judge.signed(v.process, statement)
+			}
 		}
 	}
+}
+
+// meaningOf returns what a vote binds its signer to. To ratify a closing block early is to ratify its parent too, which
+// the judge holds the signer to unless that has a quorum without it.
+func (v *voteWatch) meaningOf(statement chain.Statement) []chain.Statement {
+	j := &v.world.judge
+	if closing := j.blocks[statement.Block]; statement.Kind == chain.Ratify && chain.IsClosing(statement.Height) && closing != nil && j.blocks[closing.Parent] != nil {
+		parent := j.blocks[closing.Parent].Statement(chain.Ratify)
+		if v.isRecorded(parent) {
+			return []chain.Statement{parent, statement}
+		}
+		if !v.faulty && !j.hasQuorum(parent) && !j.givenUp[parent] {
+			j.fail("%v signed %v, though the parent is neither ratified nor in its record", v.process, statement)
+		}
+	}
+	return []chain.Statement{statement}
 }
 
 func (v *voteWatch) isRecorded(statement chain.Statement) bool {

@@ -72,6 +72,11 @@ func (n *Network) LongestGap() time.Duration { return n.Parameters.LongestGap(n.
 // IsPaced reports whether blocks may be short, with a gap that varies.
 func (n *Network) IsPaced() bool { return n.LongestGap() > n.Parameters.BlockInterval.Duration() }
 
+// MayBePaced is IsPaced for either epoch of a joint electorate.
+func (n *Network) MayBePaced() bool {
+	return n.IsPaced() || n.next.Parameters.LongestGap(n.next.Version) > n.next.Parameters.BlockInterval.Duration()
+}
+
 // VoteMessage returns the bytes that a vote signs. They include the epoch's ID, which commits to that epoch's table and
 // to every earlier table. So two validators' votes add up only if the validators agree on which table the electorate's
 // number stands for.

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -87,7 +88,7 @@ func (c *Core) moveToTip() {
 		return
 	}
 	stalled := left.mayHaveStalled()
-	if winner := left.validated.find(tip.Block); winner != nil && winner.voted() {
+	if winner := cmp.Or(left.validated.find(tip.Block), left.early.arrived.find(tip.Block)); winner != nil && winner.voted() {
 		c.waits.ObserveRound(c.clock.Now.Sub(winner.votedAt))
 	}
 	if left.pacemaker.contested {
@@ -95,9 +96,10 @@ func (c *Core) moveToTip() {
 	}
 	c.dating.leaveHeight(tip)
 	*c.height = c.newHeight(tip.Height + 1)
-	if tip.Height == left.number && c.admission.Connected() {
+	if (tip.Height == left.number || left.endsWith(tip)) && c.admission.Connected() {
 		c.height.inherit(&left, stalled)
 	}
+	c.height.carryOver(&left)
 	c.signer.rules.forgetBelow(tip.Height)
 }
 

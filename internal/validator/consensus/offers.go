@@ -19,7 +19,7 @@ type offer struct {
 	from stake.Index
 	// whole is set unless only its outline is here.
 	whole bool
-	// arrivedAt is when a candidate came. sentBy is the latest that the true time may have been when the block was
+	// arrivedAt is when it came. sentBy is the latest that the true time may have been when the block was
 	// first seen here. Every instruction in the block was sent before then.
 	arrivedAt, sentBy time.Time
 

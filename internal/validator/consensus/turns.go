@@ -23,6 +23,7 @@ type turns struct {
 	pacemaker pacemaker
 
 	candidates, validated offers
+	early                 earlyClosing
 	// ratifying spaces out the turns that validated blocks get.
 	ratifying lastTurn
 	// firstBackedAt is when a candidate was first backed, and judgedAt when the ledger node first judged one, or zero.
@@ -149,14 +150,14 @@ func (t *turns) isRatifying() bool {
 // chooseValidated picks the validated blocks whose turn it is.
 func (t *turns) chooseValidated() (chosen []Shown) {
 	for _, block := range t.validated {
-		if !block.chosen && block.Parent == t.forest.TipHash() && (t.hints.Preselected() || t.mayRatify(block)) {
+		if !block.chosen && block.Parent == t.forest.TipHash() && (t.hints.Preselected() || t.mayRatify(block) && !t.awaitsClosing(block)) {
 			block.chosen = true
 			t.ratifying.take(block.Iteration, t.clock.Now)
 			t.clock.After(t.waits.Timeout())
 			chosen = append(chosen, Shown{block.Block, block.from})
 		}
 	}
-	return chosen
+	return append(t.chooseClosing(), chosen...) // A leaf that has the closing block first signs only once.
 }
 
 // mayRatify reports whether a validated block may have its turn now. The first block of a height may, and so may a

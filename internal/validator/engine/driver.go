@@ -164,10 +164,10 @@ func (e *Engine) noteStatus(now time.Time, status overlay.Status) {
 		e.core.Uplinks = slices.Clone(status.Uplinks)
 		e.keepLinks()
 	}
-	if status.Proposer != before.Proposer || !status.Opening.Equal(before.Opening) {
+	if status.Proposer != before.Proposer || !status.NextOpening.Equal(before.NextOpening) {
 		e.tellOpening()
 	}
-	if status.Ratified == before.Ratified+1 && before.Connected && !chain.IsClosing(status.Ratified) {
+	if ended := status.Ratified - before.Ratified; (ended == 1 || ended == 2) && before.Connected && chain.IsClosing(before.Ratified) {
 		c.Listener.Timed(Deciding, max(0, now.Sub(before.Opening)))
 		if e.isFollowed() {
 			e.steps.Note(status.Ratified, timeline.Opened, before.Opening)

@@ -228,7 +228,7 @@ func (e *Engine) tellCorrection(now time.Time) {
 
 func (e *Engine) tellOpening() {
 	if e.isFollowed() {
-		e.ledger.Send(link.Opening{At: e.core.Opening, Proposer: e.core.Proposer})
+		e.ledger.Send(link.Opening{At: e.core.NextOpening, Proposer: e.core.Proposer})
 	}
 }
 

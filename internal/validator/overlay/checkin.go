@@ -16,8 +16,9 @@ import (
 // To skip a proposer, a relay only opens the next iteration early. It never refuses a block for a missing check-in,
 // and never requests an empty block sooner.
 //
-// If blocks are short, the first proposer has deputies. One checks in if all before it have missed the roll call. The
-// turn is then the first's that has checked in, and relays take no candidate from a later one.
+// If blocks are short, the first proposer has deputies. One checks in if all before it have missed the roll call, or
+// none has checked in when the last closing block is certified. The turn is the first's that has checked in, and relays
+// take no candidate from a later one. So that they agree on it, none checks in once it has heard another.
 
 // checkIns knows which proposers are ready.
 type checkIns struct {
@@ -56,15 +57,19 @@ func (c *checkIns) checkIn() {
 	}
 }
 
+// isProposer reports whether this relay should check in for a height.
 func (c *checkIns) isProposer(height uint64) bool {
+	if first := c.network().FirstProposers(height); len(first) > 1 {
+		if deputy, isReady := c.firstTurn(height); isReady {
+			return first[deputy] == c.self
+		}
+		place := slices.Index(first, c.self)
+		isThere := func(relay stake.Index) bool { return !c.presence.isAbsent(relay) && c.state(relay) < health.Broken }
+		return place >= 0 && (c.core.Attempt().Closing || !slices.ContainsFunc(first[:place], isThere))
+	}
 	for iteration := range c.network().Parameters.SequentialIterations {
 		if c.network().Proposer(height, iteration) == c.self {
 			return true
-		}
-	}
-	for _, relay := range c.network().FirstProposers(height) {
-		if relay == c.self || c.isReady(relay, height) || !c.presence.isAbsent(relay) && c.state(relay) < health.Broken {
-			return relay == c.self
 		}
 	}
 	return false
@@ -98,7 +103,7 @@ func (c *checkIns) proposer(height uint64, iteration uint32) stake.Index {
 
 // likelyProposer returns the first proposer of the next block of transfers that has checked in, or else the very first.
 func (c *checkIns) likelyProposer() stake.Index {
-	height := c.core.Attempt().Height | 1
+	height := c.core.Attempt().NextTransfers()
 	for iteration := range c.network().Parameters.SequentialIterations {
 		if proposer := c.proposer(height, iteration); c.heights[proposer]+1 >= height {
 			return proposer

@@ -17,6 +17,8 @@ import (
 //	that block's certificate, and its closing block  it ratifies the closing block
 //	the closing block's certificate                  it seals the closing block
 //
+// If a block is closed early, the leaf gets both blocks at once, and casts one vote less.
+//
 // Once a round or a height is slow, the relay is alert: it wakes all its leaves, and sends them all that it learns. That
 // lasts until the next seal. So a pair of heights pays for one waking at most, and no slowness outlasts its pair.
 
@@ -91,7 +93,12 @@ func (d *downlinks) tellLeaves(news Message) {
 func (d *downlinks) holds(certificate *chain.Certificate) bool {
 	isTip, isClosing := certificate == d.core.Tip(), chain.IsClosing(certificate.Height)
 	switch {
-	case d.network().IsEmergency(certificate.Iteration) || isTip && isClosing:
+	case d.network().IsEmergency(certificate.Iteration):
+		return false
+	case isTip && isClosing:
+		if d.held != nil && d.held.Kind == chain.Ratify { // They have closed its parent early.
+			d.held = nil
+		}
 		return false
 	case isTip:
 		d.release()

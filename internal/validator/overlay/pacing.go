@@ -40,7 +40,11 @@ func (p *pacing) follow() {
 	}
 	attempt := p.core.Attempt()
 	if attempt.Height != p.height {
-		if attempt.Height != p.height+1 {
+		switch {
+		case attempt.Height == p.height+2: // One certificate has ended both.
+			p.sample()
+			p.opening = p.clock.Now
+		case attempt.Height != p.height+1:
 			p.gauge.Skip()
 		}
 		p.sample()

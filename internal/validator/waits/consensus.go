@@ -1,6 +1,9 @@
 package waits
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // Interval (2 s) is the least time from one block of transfers to the next, LongestGap (2 s) the most, and Gap the present one.
 func (t *Table) Interval() time.Duration   { return t.parameters.BlockInterval.Duration() }
@@ -56,6 +59,16 @@ func (t *Table) Canvass() time.Duration { return t.timeout * 5 / 6 }
 
 // Round (360 ms) is the longest that a round of votes takes with an honest collector.
 func (t *Table) Round() time.Duration { return t.timeout * 3 / 5 }
+
+// UsualRound is about what a round of votes has lately taken.
+func (t *Table) UsualRound() time.Duration {
+	rounds := t.rounds
+	slices.Sort(rounds[:])
+	return rounds[len(rounds)/2]
+}
+
+// Results (200 ms) is how long a relay holds a validated block back for its closing block, to ratify both with one vote.
+func (t *Table) Results() time.Duration { return t.timeout / 3 }
 
 // Seal is how long after a closing block's attestation its seal may still come. That is
 // short, since the two are gathered together, and each Seal vote travels just ahead of its Attest.
