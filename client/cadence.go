@@ -67,6 +67,12 @@ func (c *cadence) overload() time.Duration {
 	return min(max(c.learnedAt.Sub(c.madeAt)-overloadedDecision, 0), greetingTimeout/2)
 }
 
+// isUnsteady reports whether blocks may be short, and their gap is changing. An envelope that was aimed at the next would
+// then often just miss it, so they leave at even times.
+func (c *cadence) isUnsteady() bool {
+	return c.interval < pacedInterval && c.gaps[1] > 0 && (c.gaps[0]-c.gaps[1]).Abs() > c.gap()/100
+}
+
 // untilBlock expects blocks at whole gaps after the newest.
 func (c *cadence) untilBlock(now time.Time) time.Duration {
 	gap := c.gap()
@@ -78,6 +84,9 @@ func (c *cadence) untilBlock(now time.Time) time.Duration {
 func (c *cadence) untilDeparture(lastCall time.Duration, now time.Time) time.Duration {
 	if c.blocks == 0 {
 		return blindGathering
+	}
+	if c.isUnsteady() {
+		return max(c.gap()/4, shortestDeparture)
 	}
 	gap, left := c.gap(), c.untilBlock(now.Add(lastCall))
 	for _, hundredths := range earlyDepartures(gap) {
@@ -92,6 +101,9 @@ func (c *cadence) untilDeparture(lastCall time.Duration, now time.Time) time.Dur
 func (c *cadence) untilCut(now time.Time) time.Duration {
 	if c.blocks == 0 {
 		return c.gap() * 2 / 5
+	}
+	if c.isUnsteady() {
+		return c.gap() * 2 / 3
 	}
 	return c.untilDeparture(0, now)
 }

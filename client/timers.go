@@ -15,6 +15,8 @@ const (
 	// cutTime is how long before its batch must leave a relay needs an envelope. With long gaps, the envelopes are larger and
 	// to miss a block costs more, so it is half as long again. farthestTrip is the longest round trip allowed for.
 	cutTime, farthestTrip = 80 * time.Millisecond, 200 * time.Millisecond
+	// With an interval under pacedInterval the gap can vary, and envelopes then leave at least shortestDeparture apart.
+	pacedInterval, shortestDeparture = 2 * time.Second, 125 * time.Millisecond
 	// longestGap is the most that the client expects between two blocks, unless the configured interval is longer.
 	longestGap = 4 * time.Second
 	// overloadedWait is how old an instruction must be to hold its sender's later ones up.

@@ -128,8 +128,10 @@ func (b *budget) allowProof(m *machine, statement []byte) {
 
 func (b *budget) countSent(from, to *process, message overlay.Message, at time.Duration) {
 	if both, is := message.(*overlay.Combined); is {
-		b.countSent(from, to, &overlay.Certified{Certificate: both.Certificate}, at)
-		message = &overlay.Validated{Block: both.Block}
+		for _, part := range both.Parts() {
+			b.countSent(from, to, part, at)
+		}
+		return
 	}
 	about, _ := adversary.Subject(message)
 	spend := func(what any, most limit) int {
@@ -238,8 +240,9 @@ func (b *budget) countChecks(from, to *process, message overlay.Message) {
 	case *overlay.Candidate, *overlay.Validated:
 		allowOnce(about, 3) // A ticket, and two certificates or the proposer's signature and one.
 	case *overlay.Combined:
-		b.countChecks(from, to, &overlay.Certified{Certificate: message.Certificate})
-		b.countChecks(from, to, &overlay.Validated{Block: message.Block})
+		for _, part := range message.Parts() {
+			b.countChecks(from, to, part)
+		}
 	case *overlay.Ancestry:
 		for _, block := range message.Blocks {
 			b.countChecks(from, to, &overlay.Validated{Block: block})

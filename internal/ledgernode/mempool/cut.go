@@ -29,6 +29,9 @@ func (p *Pool) replanCut() {
 		if p.planCut(); p.cutAt.Sub(planned) > longestRoundTrip/2 {
 			p.cutAt = planned
 		}
+		if opening := p.timetable.opening; opening.After(p.now) && p.cutAt.After(opening.Add(-aimMargin)) && opening.Sub(p.lastCutAt) > longestRoundTrip+aimMargin {
+			p.cutAt = p.now // The block is sooner than was thought, and a cut may still make it.
+		}
 	}
 }
 
@@ -50,7 +53,7 @@ func (p *Pool) planCut() {
 
 // cut packs the queue into batches, and sends them. The shortest lines go in the express lane, and the rest in the bulk one.
 func (p *Pool) cut() {
-	p.cutAt = time.Time{}
+	p.cutAt, p.lastCutAt = time.Time{}, p.now
 	queue := slices.DeleteFunc(p.submissions.takeQueue(), func(s *submission) bool { return !p.isReadyToCut(s) })
 	express, rest := p.pickExpress(queue)
 	var made []*heldBatch

@@ -168,7 +168,7 @@ type Pool struct {
 	pace      pace
 	timetable timetable
 	// cutAt is zero while nothing is queued. aimedAt is the opening that that cut is meant for.
-	cutAt, aimedAt, nextAnnouncement time.Time
+	cutAt, lastCutAt, aimedAt, nextAnnouncement time.Time
 	// quietUntil is the earliest time for another announcement.
 	quietUntil time.Time
 	// acknowledgedAt is when the last acknowledgement came, and replicatedCutAt when the newest replicated batch was cut.

@@ -58,7 +58,7 @@ func (e *Engine) lookForFork(from stake.Index, message overlay.Message) {
 			e.ledger.Send(link.Landmark{Seal: message.Seal, From: from})
 		}
 	case *overlay.Certified, *overlay.Combined:
-		if own, shown := e.final.Lineage(), overlay.CertificateIn(message); own.Seal != nil && shown.Electorate < own.Seal.Electorate {
+		if own, shown := e.final.Lineage(), overlay.CertificateIn(message); own.Seal != nil && shown != nil && shown.Electorate < own.Seal.Electorate {
 			e.checkFork(from, chain.FindFork(own, chain.Lineage{Seal: shown}))
 		}
 	}

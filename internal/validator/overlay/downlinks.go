@@ -30,6 +30,9 @@ type downlinks struct {
 	// held, if not nil, is a certificate that the leaves which this relay leads get with the next block, or else at heldUntil.
 	held      *chain.Certificate
 	heldUntil time.Time
+	// next is the block that is the last of those now being shown. closing is its closing block, which they get with it.
+	next    chain.Hash
+	closing *chain.Block
 	// sealSentAt is when they last got a seal so.
 	sealSentAt time.Time
 	// unshown are the candidates that the relay has backed, and has yet to show the leaves for which it rests.
@@ -75,9 +78,13 @@ func (d *downlinks) tellLeaves(news Message) {
 	d.send(news, d.subscribers.whose(shareAll)...)
 	switch news := news.(type) {
 	case *Validated:
-		if d.skipSeal(); d.held != nil {
-			d.send(&Combined{d.held, news.Block}, d.subscribers.whose(shareLead)...)
-			d.held = nil
+		if d.skipSeal(); news.Block.Parent == d.next {
+			d.closing = news.Block
+			return
+		}
+		if d.held != nil || d.closing != nil {
+			d.send(&Combined{d.held, news.Block, d.closing}, d.subscribers.whose(shareLead)...)
+			d.held, d.closing = nil, nil
 			return
 		}
 	case *Certified:
@@ -205,17 +212,16 @@ func (r *Router) receiveChoice(leaf stake.Index, choice *Choice) {
 	}
 }
 
-// receiveCombined takes the block first, since that checks both. But the block may be of use only on the certificate.
+// receiveCombined has a leaf check all the parts at once. If that fails, they are checked one by one, to find the fault.
 func (r *Router) receiveCombined(from stake.Index, message *Combined) (news bool, err error) {
-	var hasBlock bool
 	if r.leaf != nil {
-		if hasBlock, err = r.core.AddBlockBefore(message.Certificate, from, message.Block); isOffence(err) {
-			return false, err
+		r.core.VerifyTogether(message.Certificate, message.Block, message.Closing)
+	}
+	for _, part := range message.Parts() {
+		isNews, err := r.dispatch(from, part)
+		if news = news || isNews; isOffence(err) {
+			return news, err
 		}
 	}
-	if news, err = r.receiveCertificate(from, message.Certificate); isOffence(err) || hasBlock || r.leaf != nil && !news {
-		return news || hasBlock, err
-	}
-	hasBlock, err = r.receiveBlock(from, message.Block)
-	return news || hasBlock, err
+	return news, nil
 }

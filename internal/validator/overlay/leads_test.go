@@ -110,7 +110,7 @@ func TestAFalseHalfOfACombinedMessageEarnsABan(t *testing.T) {
 			seal.Sum = block.Check.Sum
 		}
 		leaf := c.validators[leafE]
-		leaf.carryOut(leaf.router.Receive(c.now, relayD, &Combined{seal, &block}))
+		leaf.carryOut(leaf.router.Receive(c.now, relayD, &Combined{Certificate: seal, Block: &block}))
 		c.mustPlay("then", "expect e bans d\nrefute e final 7.0\nrefute e signs ratify 9.0")
 	}
 }

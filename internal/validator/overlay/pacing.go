@@ -58,6 +58,9 @@ func (p *pacing) sample() {
 	if p.config.IdleTime == nil {
 		return
 	}
+	if !p.core.MayPropose() { // It is catching up, which fills its machine whatever the gap is.
+		p.gauge.Skip()
+	}
 	if now, idle := p.clock.Now, p.config.IdleTime(); idle > 0 {
 		p.gauge.Note(pace.Sample{At: now, Idle: idle, Took: max(now.Sub(p.opening), 0), HadBatches: p.core.TipHasBatches()}, p.waits.LongestGap())
 	}

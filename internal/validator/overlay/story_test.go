@@ -224,7 +224,11 @@ func statementsIn(message Message) []chain.Statement {
 	case *Certified:
 		return []chain.Statement{message.Certificate.Statement}
 	case *Combined:
-		return []chain.Statement{message.Certificate.Statement, message.Block.Validation.Statement}
+		var statements []chain.Statement
+		for _, part := range message.Parts() {
+			statements = append(statements, statementsIn(part)...)
+		}
+		return statements
 	case *Votes:
 		return []chain.Statement{message.Statement}
 	}

@@ -18,21 +18,21 @@ import (
 )
 
 const (
-	// mostBusy is the share of its time that a machine aims to work. Transfers take as much of it however long the
-	// gap is, so a lower aim has a peak lengthen the gap for next to no relief.
-	mostBusy = 0.62
+	// mostBusy is the share of its time that a machine aims to work. The rest is for a load that comes all at once, and for an outage.
+	mostBusy = 0.5
 	// mostBusyIdle takes its place while blocks are empty. No desk waits for those, and the whole load may be yet to come.
 	mostBusyIdle = 0.3
 	// eased is the part of its need that a machine gets if it is among the slowest that an outage has left needed. It is
-	// then about 80% busy. So a need can be more than the longest gap.
-	eased = 0.66
+	// then about 75% busy. So a need can be more than the longest gap.
+	eased = 0.54
 	// steepness turns an excess of work into a longer gap. Work falls at most in proportion as the gap grows, so
 	// anything under 2 settles, and doesn't swing.
 	steepness = 1.5
 	// window is the least time that a reading covers. It always covers whole gaps.
 	window = 700 * time.Millisecond
-	// A need rises at once, and takes at least halfLife to halve.
-	halfLife = 4 * time.Second
+	// A need moves halfway to a reading in halfLife. Any machine is busy for a second now and then, and if each kept its
+	// highest reading for a while, the gap would be twice what they need. But a reading of nearlyFull counts at once.
+	halfLife, nearlyFull = 1500 * time.Millisecond, 0.7
 	// mostRest bounds a need, as a multiple of the time that a block and its closing block take. If a machine is still
 	// full when blocks take so little of its time, they are not the cause.
 	mostRest = 5
@@ -47,7 +47,8 @@ type Gauge struct {
 	// samples are of the last few heights, the newest last.
 	samples []Sample
 
-	need, told time.Duration
+	// need is the mean of its readings, or zero if that holds no block up.
+	mean, need, told time.Duration
 	// offSince is since when there has been news to tell, or zero.
 	toldAt, offSince time.Time
 }
@@ -86,10 +87,12 @@ func (g *Gauge) Note(sample Sample, longest time.Duration) {
 	gaps, length := time.Duration(last-first)/2, sample.At.Sub(g.samples[first].At)
 	busy := max(1-float64(sample.Idle-g.samples[first].Idle)/float64(length), 0)
 	need := min(scale(min(length/gaps, longest), math.Pow(busy/aim, steepness)), mostRest*took/gaps, scale(longest, 1/eased))
-	if need <= took/gaps && need < longest { // No block could open sooner anyway.
-		need = 0
+	if busy < nearlyFull || need < g.mean {
+		need += scale(g.mean-need, math.Exp2(-float64(sample.At.Sub(g.samples[last-1].At))/float64(halfLife)))
 	}
-	g.need = max(need, scale(g.need, math.Exp2(-float64(sample.At.Sub(g.samples[last-1].At))/float64(halfLife))))
+	if g.mean, g.need = need, need; need <= took/gaps && need < longest { // No block could open sooner anyway.
+		g.need = 0
+	}
 	g.samples = g.samples[max(first-1, 0):]
 }
 
