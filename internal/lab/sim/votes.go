@@ -102,6 +102,9 @@ func (v *voteWatch) added(signatures []bls.Signature, sum []byte) {
 
 // checkLeaving is given everything that leaves the process.
 func (v *voteWatch) checkLeaving(payload []byte) {
+	if len(v.unsaved) > 0 { // A collector votes before any other has been shown its block.
+		v.world.judge.noteShown(payload)
+	}
 	v.releaseSaved()
 	for _, vote := range v.unsaved {
 		if !v.faulty && slices.ContainsFunc(vote.marks, func(mark []byte) bool { return bytes.Contains(payload, mark) }) {
