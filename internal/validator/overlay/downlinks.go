@@ -212,10 +212,12 @@ func (r *Router) receiveChoice(leaf stake.Index, choice *Choice) {
 	}
 }
 
-// receiveCombined has a leaf check all the parts at once. If that fails, they are checked one by one, to find the fault.
+// receiveCombined has a leaf check all the parts at once.
 func (r *Router) receiveCombined(from stake.Index, message *Combined) (news bool, err error) {
 	if r.leaf != nil {
-		r.core.VerifyTogether(message.Certificate, message.Block, message.Closing)
+		if err := r.core.VerifyTogether(message.Certificate, message.Block, message.Closing); isOffence(err) {
+			return false, err
+		}
 	}
 	for _, part := range message.Parts() {
 		isNews, err := r.dispatch(from, part)

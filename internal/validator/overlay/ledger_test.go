@@ -110,6 +110,9 @@ func (l *ledgerNode) follow(branch []*chain.Block) {
 		if candidate.Parent != tip || !l.holds(candidate) {
 			return false
 		}
+		if candidate.Results == results && l.Network.IsPaced() {
+			l.execute(candidate)
+		}
 		l.reports = append(l.reports, link.Verdict{Candidate: candidate.Hash(), Fit: candidate.Results == results})
 		return true
 	})

@@ -28,6 +28,9 @@ func TestStories(t *testing.T) {
 					if scene.HasArg("one-collector") {
 						file.Parameters.Collectors = 1
 					}
+					if scene.HasArg("short") {
+						file.Parameters.BlockInterval, file.Parameters.SequentialIterations = 500, 1
+					}
 					if larger, uneven := scene.Arg("larger"); uneven {
 						favour(file, larger.Vals[0])
 					}
