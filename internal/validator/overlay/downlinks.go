@@ -78,11 +78,11 @@ func (d *downlinks) tellLeaves(news Message) {
 	d.send(news, d.subscribers.whose(shareAll)...)
 	switch news := news.(type) {
 	case *Validated:
-		if d.skipSeal(); news.Block.Parent == d.next {
+		if news.Block.Parent == d.next {
 			d.closing = news.Block
 			return
 		}
-		if d.held != nil || d.closing != nil {
+		if d.skipSeal(); d.held != nil || d.closing != nil {
 			d.send(&Combined{d.held, news.Block, d.closing}, d.subscribers.whose(shareLead)...)
 			d.held, d.closing = nil, nil
 			return

@@ -24,6 +24,7 @@ func TestALeafChecksABlockAndItsClosingBlockTogetherAndSignsOnce(t *testing.T) {
 	if checks != 3 { // The candidate, the two blocks, and their certificate.
 		t.Errorf("it made %d checks", checks)
 	}
+	c.mustPlay("it is sent seals", "await e final 15.0 within=2s")
 }
 
 func TestAFalseClosingBlockInACombinedMessageEarnsABan(t *testing.T) {
