@@ -36,6 +36,20 @@ func TestABusyMembersEnvelopesLeaveAFewTimesForEachBlockThatReallyComes(t *testi
 	}
 }
 
+func TestWhileTheGapChangesEnvelopesLeaveAtEvenTimes(t *testing.T) {
+	for _, test := range []struct{ interval, gap, want time.Duration }{{250, 400, 125}, {250, 800, 200}, {250, 1600, 400}, {2000, 2000, 600}} {
+		c, made := offlineClient(), time.UnixMilli(1_800_000_000_000)
+		c.cadence.interval = test.interval * time.Millisecond
+		for pair, gap := range []time.Duration{0, test.gap + 100, test.gap} {
+			made = made.Add(gap * time.Millisecond)
+			c.advance(&receipt.Block{Height: uint64(1 + 2*pair), Time: uint64(made.UnixMilli())}, made)
+		}
+		if got := c.cadence.untilDeparture(0, made.Add(200*time.Millisecond)); got != test.want*time.Millisecond {
+			t.Errorf("%+v: the next leaves in %v", test, got)
+		}
+	}
+}
+
 func TestALoneTransferLeavesAtOnceAndNoClockKeepsAnEnvelopeLong(t *testing.T) {
 	c, now := offlineClient(), time.Now()
 	c.advance(&receipt.Block{Height: 1, Time: uint64(now.UnixMilli())}, now)

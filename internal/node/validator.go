@@ -133,7 +133,7 @@ func (v *validator) openEngine() error {
 		MachineTime: v.machineTime, Slowdown: v.slowdownSoFar(),
 	}
 	if v.OwnsProcess {
-		settings.IdleTime = pressure.IdleTime
+		settings.IdleTime = pressure.Spare()
 	}
 	rand.Read(settings.Seed[:])
 	if v.engine, err = engine.Open(settings, v.clock.Now); err != nil {

@@ -4,6 +4,7 @@ import (
 	"math"
 	"testing"
 	"testing/fstest"
+	"time"
 )
 
 func TestTheTightestLimitsOfTheControlGroupsCount(t *testing.T) {
@@ -27,8 +28,33 @@ func TestTheTightestLimitsOfTheControlGroupsCount(t *testing.T) {
 		for file, text := range c.files {
 			root["sys/fs/cgroup/"+file] = &fstest.MapFile{Data: []byte(text + "\n")}
 		}
-		if got := limitsIn(root); got != c.want {
+		if got, _ := limitsIn(root); got != c.want {
 			t.Errorf("%s: got %v, want %v", name, got, c.want)
+		}
+	}
+}
+
+func TestAContainerHasNoMoreTimeToSpareThanItsQuotaLeaves(t *testing.T) {
+	for groups, files := range map[string][][2]string{
+		"0::/\n": {{"cpu.max", "50000 100000"}, {"cpu.stat", "usage_usec 400000\nuser_usec 1"}},
+		"2:cpu,cpuacct:/\n": {
+			{"cpu,cpuacct/cpu.cfs_quota_us", "50000"}, {"cpu,cpuacct/cpu.cfs_period_us", "100000"}, {"cpu,cpuacct/cpuacct.usage", "400000000"},
+		},
+	} {
+		root, now, idle := fstest.MapFS{"proc/self/cgroup": {Data: []byte(groups)}}, time.Now(), time.Hour
+		write := func(files [][2]string) {
+			for _, file := range files {
+				root["sys/fs/cgroup/"+file[0]] = &fstest.MapFile{Data: []byte(file[1] + "\n")}
+			}
+		}
+		write(files[:len(files)-1])
+		spare := spareIn(root, func() time.Duration { return idle }, func() time.Time { return now })
+		write(files)
+		now, idle = now.Add(time.Second), idle+time.Second
+		limited := spare() - time.Hour
+		now, idle = now.Add(time.Second), idle+time.Second/2
+		if after := spare() - time.Hour; limited != 200*time.Millisecond || after != 700*time.Millisecond {
+			t.Errorf("%q: it has %v to spare, and then %v", groups, limited, after)
 		}
 	}
 }

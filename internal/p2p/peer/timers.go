@@ -31,6 +31,9 @@ const (
 	// idleTime is how often a dialled connection is checked for traffic, if its peer is not one to Keep. It is closed
 	// after a whole idleTime with no traffic, and so between one and two idleTimes after its last message.
 	idleTime = time.Minute
+	// keepAliveGap is how often the kernel probes an idle connection. Most of a relay's hundreds are idle, and with Go's
+	// 15 s they would exchange a hundred packets a second.
+	keepAliveGap = time.Minute
 	// maxRetransmissionGap caps the kernel's wait before it sends lost data again. Left alone, the kernel doubles that
 	// wait each time, so after a partition of a minute it could stay silent for up to another minute.
 	maxRetransmissionGap = time.Second

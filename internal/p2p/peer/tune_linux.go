@@ -19,6 +19,7 @@ func tune(socket net.Conn) error {
 	if !ok {
 		return nil
 	}
+	_ = tcp.SetKeepAlivePeriod(keepAliveGap) // Only the cost of idle links depends on it.
 	raw, err := tcp.SyscallConn()
 	if err != nil {
 		return err

@@ -235,8 +235,10 @@ func (h *height) adoptCandidate(from stake.Index, block *chain.Block, proposal c
 // those, since an honest ledger node signed for each.
 func (h *height) expects(block *chain.Block) bool {
 	switch validation := h.network.ValidationFor(&block.Header); {
-	case block.Electorate != h.electorate || chain.IsClosing(block.Height) != (validation.Kind == chain.Execute):
+	case chain.IsClosing(block.Height) != (validation.Kind == chain.Execute):
 		return false
+	case block.Electorate != h.electorate: // One that was closed early on a fork may call for a retry.
+		return validation.Kind == chain.Execute && block.Height == h.number && h.maySplitEarly(block)
 	case validation.Kind == chain.Execute:
 		return block.Height == h.number || block.Height == h.number+1
 	case validation.Kind == chain.Request: // Its certificate may be what ends this wave.

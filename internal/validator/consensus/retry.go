@@ -46,8 +46,12 @@ func (c *Core) IsDisputed(block *chain.Block) bool { return c.height.isDisputed(
 
 func (h *height) isDisputed(block *chain.Block) bool {
 	rivals := slices.Clone(h.validated.at(block.Iteration))
-	if block.Iteration > 0 || !h.network.IsPaced() || !h.isStalled() {
+	if !h.maySplitEarly(block) {
 		rivals = slices.DeleteFunc(rivals, func(rival *offer) bool { return rival.Parent != block.Parent })
 	}
 	return chain.IsClosing(block.Height) && len(rivals) > 1
+}
+
+func (h *height) maySplitEarly(closing *chain.Block) bool {
+	return closing.Iteration == 0 && h.network.MayBePaced() && h.isStalled()
 }
