@@ -477,7 +477,7 @@ var mutants = []mutant{
 
 	// Coming back.
 	{"signing resumes one height after the nonce", consensus + "/admission.go",
-		`proof.Block.Height+2`, `proof.Block.Height+1`, []string{overlay, sim}},
+		`proof.Block.Height + 2`, `proof.Block.Height + 1`, []string{overlay, sim}},
 	{"anyone's nonce readmits", consensus + "/admission.go",
 		` || !slices.Contains(proof.Nonces, a.nonce)`, ` || !slices.Contains(proof.Nonces, a.nonce) && false`, []string{overlay, sim}},
 	{"a committee's certificate proves a nonce", chain + "/nonce.go",

@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"github.com/tidewater-clearing/tidewater/internal/link/forest"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/overlay/nonces"
@@ -57,6 +58,9 @@ func (r *readmission) proveNonces() (news bool) {
 	tip := r.core.Tip()
 	if tip != nil && tip != r.search.ratified && !chain.IsClosing(tip.Height) {
 		r.search = search{tip, r.nonces.Attempts() == 0}
+	} else if tip != nil && tip.Height > forest.PlaceOf(r.search.ratified).Height+1 { // A block that is closed early has no nonces.
+		r.search = search{tip, true}
+		r.askOthersForReadmission()
 	}
 	if r.search.ratified == nil || r.search.done {
 		return false
