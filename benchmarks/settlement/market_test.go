@@ -13,6 +13,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/hugepages"
 	"github.com/tidewater-clearing/tidewater/internal/ledger"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
@@ -43,6 +44,9 @@ type market struct {
 
 // votes is about what a pair of blocks takes on a network, beside being executed.
 const votes = 450 * time.Millisecond
+
+// The heap gets huge pages, as in a ledger node.
+func init() { hugepages.BackHeap() }
 
 var defaultQuotas genesis.Settlement
 

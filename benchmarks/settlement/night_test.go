@@ -1,6 +1,7 @@
 package settlement
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 	"time"
@@ -103,5 +104,33 @@ func TestANightsTradesEndWithinTenSeconds(t *testing.T) {
 	}
 	if open > 0 {
 		t.Errorf("%d of %d trades are still open", open, len(endings))
+	}
+}
+
+// BenchmarkBlackStart loads a checkpoint from just before a night of a million, and then executes the transfers of a stall.
+func BenchmarkBlackStart(b *testing.B) {
+	recipe := scenario.RecipeFor("night", 1)
+	recipe.Dated, recipe.Rate, recipe.Stakes = 1_000_000, 1500, []uint64{30, 24, 23, 23}
+	w := must.Get(scenario.Generate(recipe))
+	m := marketFor(w)
+	dated, _ := datedIn(w)
+	m.enter(dated)
+	m.awaitMidnight()
+	var saved bytes.Buffer
+	must.Do(m.Snapshot().Write(&saved))
+	var transfers []instruction.Instruction
+	for _, row := range w.Transfers {
+		if in := row.Instruction(time.UnixMilli(midnight), midnight); row.Expected == 0 && row.Kind != workload.Matched {
+			transfers = append(transfers, in)
+		}
+	}
+	for height := m.height; b.Loop(); {
+		start := time.Now()
+		m.Ledger, m.height, m.now = must.Get(ledger.Restore(m.file, height, bytes.NewReader(saved.Bytes()), int64(saved.Len()))), height, midnight+20_000
+		b.ReportMetric(time.Since(start).Seconds(), "s-to-load")
+		m.longest = [2]time.Duration{}
+		m.pair(transfers...)
+		b.ReportMetric(m.longest[0].Seconds()*1e6/float64(len(transfers)), "µs/transfer")
+		m.reportLongest(b)
 	}
 }

@@ -33,6 +33,9 @@ func (r *registry) paceAt(time int64) state.Pace {
 	return r.Agenda.Pace.After(time - r.Time)
 }
 
+// A block of over largeBlock instructions takes long enough without the clock.
+const largeBlock = 1 << 17
+
 // setBudget gives the block its budget. The share of one that desks wait for is small at any pace.
 func (x *execution) setBudget(parent *registry) {
 	x.Agenda.Pace = parent.paceAt(x.block.Time)
@@ -40,8 +43,11 @@ func (x *execution) setBudget(parent *registry) {
 	if !isHurried || x.Protocol < 4 {
 		limit = x.Agenda.Pace.Of(limit)
 	}
-	if !isHurried && x.Agenda.Pace == state.FirstPace && x.trading.HasBegunNight() { // No block follows this one for an interval.
-		limit *= 2
+	switch {
+	case x.Protocol >= 4 && len(x.block.Bodies) > largeBlock:
+		limit = 1
+	case !isHurried && x.Agenda.Pace == state.FirstPace && x.trading.HasBegunNight(): // No block follows this one for an interval.
+		limit *= 3
 	}
 	x.Budget = state.BudgetOf(limit, isHurried)
 }

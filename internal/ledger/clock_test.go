@@ -94,6 +94,34 @@ func TestANightsFirstTransferDoesNotAddUpTheNight(t *testing.T) {
 	}
 }
 
+// The same after a restart, just before the night or in it. What has been added up as the trades were loaded must be right too.
+func TestTheFirstTransferAfterARestartDoesNotAddUpTheNight(t *testing.T) {
+	allocatedBeside := func(trades int, restart string) uint64 {
+		s := newScript(t, math.MaxInt)
+		s.play.Limits.Open, s.play.Limits.Owed = math.MaxInt, 0
+		s.block("1s", fmt.Sprintf("%dx night# PAY 0>0 EUR=1 due=10s", trades))
+		s.play.Limits.Budget = 1
+		s.block(restart, "")
+		s.play.upset(true)
+		s.block("10s", "")
+		block := Block{Time: parseTime("10s"), Bodies: [][]byte{s.parseInstruction(strings.Fields("it PAY 2>3 EUR=1"), parseTime("10s"))}}
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		s.play.apply(block)
+		runtime.ReadMemStats(&after)
+		s.block("10s", fmt.Sprintf("spare PAY 0>1 EUR=%d\nneeded PAY 0>1 EUR=1", 1000_00-trades))
+		if s.play.fates["spare"] == "" || s.play.fates["needed"] != "" {
+			t.Errorf("beside %d trades, what they leave is %q, and a cent more %q", trades, s.play.fates["spare"], s.play.fates["needed"])
+		}
+		return after.TotalAlloc - before.TotalAlloc
+	}
+	for _, restart := range []string{"9s", "10s"} {
+		if small, large := allocatedBeside(1000, restart), allocatedBeside(20_000, restart); large > small+32<<10 {
+			t.Errorf("after a restart at %s it allocates %d bytes in a large night, and %d in a small one", restart, large, small)
+		}
+	}
+}
+
 func TestOnlyTradesThatAreDueOrShortMakeACycleLong(t *testing.T) {
 	d := newDepository(t)
 	d.Limits.Work = 100

@@ -67,7 +67,7 @@ func (l *Ledger) Advance(since *Snapshot, plan Plan, from Source) (Saved, error)
 		l.store.Revert(&top.undo, &l.tip().Version)
 		return Saved{}, err
 	}
-	top.register.Follow(since.at.register, l.tip().register, l.queues, from.Beside)
+	top.register.Follow(since.at.register, l.tip().register, l.queues, top.Time, from.Beside)
 	top.snapshots, l.layers, l.final = 1, append(l.layers, top), l.final+1
 	l.store.Resume(&top.Version)
 	l.publishMembership(top)

@@ -62,7 +62,7 @@ var tables = [...]table{{
 	changed: func(s, since *Snapshot) rowlog.Rows { return s.at.register.Changed(since.at.register) },
 	load: func(l *loading, read func(rowlog.Put) error) (err error) {
 		if err = l.register.Load(read, l.Members, l.books, l.calendar, l.beside); err == nil && l.record == nil {
-			l.queues = l.register.Index(l.beside)
+			l.queues = l.register.Index(l.Time, l.beside)
 		}
 		return err
 	},

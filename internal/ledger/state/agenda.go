@@ -119,7 +119,7 @@ type credit struct {
 
 // leads sums up an agenda by figure. It follows from the agenda alone, so it is made afresh when a block is undone.
 type leads struct {
-	byFigure map[Figure]lead
+	byFigure hashtable.Map[lead]
 	// mayLead has a bit for the hash of each figure there, and for some that have left. The clock asks about four positions
 	// of each trade, nearly always in vain, and this is small enough to stay in the cache.
 	mayLead *[1 << leadBits / 64]uint64
@@ -144,11 +144,11 @@ func leadsOf(a agenda) leads {
 }
 
 func (l *leads) push(e Event) {
-	l.credits = append(l.credits, credit{})
+	l.credits = append(doubled(l.credits), credit{})
 	if e.Kind != Changed {
 		return
 	}
-	ahead := l.byFigure[Figure(e.Subject)]
+	ahead := l.byFigure.Get(e.Subject)
 	if ahead.net = ahead.net.ChangedBy(e.Value); e.IsCredit() {
 		l.credits[len(l.credits)-1] = credit{uint64(e.Value), ahead.latest}
 		ahead.unspent, ahead.latest = ahead.unspent+uint64(e.Value), l.reached+len(l.credits)
@@ -171,33 +171,34 @@ func (l *leads) spend(ahead *lead, debit uint64) {
 
 func (l *leads) pop(e Event) {
 	if e.Kind == Changed {
-		ahead := l.byFigure[Figure(e.Subject)]
+		ahead := l.byFigure.Get(e.Subject)
 		ahead.net, ahead.unspent = ahead.net.ChangedBy(-e.Value), ahead.unspent-l.credits[0].left
 		l.store(Figure(e.Subject), ahead)
 	}
 	if l.credits, l.reached = l.credits[1:], l.reached+1; len(l.credits) == 0 {
 		if invariant.Enabled {
-			invariant.Check(len(l.byFigure) == 0, "%d figures are ahead of a clock with no agenda", len(l.byFigure))
+			invariant.Check(l.byFigure.Len() == 0, "%d figures are ahead of a clock with no agenda", l.byFigure.Len())
 		}
-		*l = leads{reached: l.reached} // A map never gives its memory back.
+		*l = leads{reached: l.reached}
 	}
 }
 
 func (l *leads) store(f Figure, ahead lead) {
 	if ahead.net == (Supply{}) && ahead.unspent == 0 {
-		delete(l.byFigure, f)
+		l.byFigure.Set(uint64(f), lead{})
 		return
 	}
-	if l.byFigure == nil {
-		l.byFigure, l.mayLead = map[Figure]lead{}, new([1 << leadBits / 64]uint64)
+	if l.mayLead == nil {
+		l.mayLead = new([1 << leadBits / 64]uint64)
 	}
 	word, bit := l.bitOf(f)
-	l.byFigure[f], *word = ahead, *word|bit
+	*word |= bit
+	l.byFigure.Set(uint64(f), ahead)
 }
 
 // Note puts an event on the agenda.
 func (u *Update) Note(e Event) {
-	u.Agenda.Events = append(u.Agenda.Events, e)
+	u.Agenda.Events = append(doubled(u.Agenda.Events), e)
 	u.leads.push(e)
 }
 
@@ -226,13 +227,18 @@ func (u *Update) noteChange(f Figure, by int64) bool {
 
 // leadOf returns how far a figure is ahead of whoever asks. Nothing is ahead of an instruction.
 func (u *Update) leadOf(f Figure) lead {
-	if !u.OnClock || len(u.leads.byFigure) == 0 {
+	if !u.OnClock || u.leads.byFigure.Len() == 0 {
 		return lead{}
 	}
 	if word, bit := u.leads.bitOf(f); *word&bit == 0 {
 		return lead{}
 	}
-	return u.leads.byFigure[f]
+	return u.leads.byFigure.Get(uint64(f))
+}
+
+// ReachLead asks for the memory that a change to a position takes while the clock is behind.
+func (u *Update) ReachLead(key PositionKey) {
+	u.leads.byFigure.Prefetch(uint64(u.PlaceOf(key).Figure()))
 }
 
 // Usable returns how much of what a position holds may be taken now.

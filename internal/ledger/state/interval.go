@@ -51,4 +51,6 @@ func (v *Interval) HasChanged(p Party) bool {
 }
 
 // Least returns the least that a position has held at any point from the clock's time to the present.
-func (u *Update) Least(at Place) uint64 { return u.Read(&at) - u.leads.byFigure[at.Figure()].unspent }
+func (u *Update) Least(at Place) uint64 {
+	return u.Read(&at) - u.leads.byFigure.Get(uint64(at.Figure())).unspent
+}

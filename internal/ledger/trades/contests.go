@@ -77,11 +77,12 @@ func (x *Run) contestingTransfer(p *state.Prepared, body []byte) *trade {
 	if refusal != state.Unrefused {
 		return nil
 	}
-	t := tradeOf(&p.Instruction, body, state.Ref{Key: p.OwnKey}, from, to, x.Calendar)
-	if t.addTaker(&p.Instruction, x.Members); !x.entryContests(&t, nil) {
+	t := &x.transfer
+	*t = tradeOf(&p.Instruction, body, state.Ref{Key: p.OwnKey}, from, to, x.Calendar)
+	if t.addTaker(&p.Instruction, x.Members); !x.entryContests(t, nil) {
 		return nil
 	}
-	return new(t)
+	return t
 }
 
 func (x *Run) locate(p *state.Prepared) (from, to state.Party, refusal instruction.Outcome) {

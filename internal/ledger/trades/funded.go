@@ -48,6 +48,9 @@ func (x *Run) judgeNext() bool {
 	}
 	some := x.unpacked()
 	x.Charge(state.SeekWork + len(some)*state.JudgeWork)
+	if len(some) == judgedAtOnce { // So many don't stay in the cache.
+		x.ChargeNew(len(some) * state.JudgeWork)
+	}
 	for _, t := range x.warmed(&some, x.resolveDebits, x.reachDebits) {
 		if t.isDueAfterHours() || x.isFunded(t) {
 			r.funded = append(r.funded, uint64(t.sides[0].Sender)<<numberBits|t.number)

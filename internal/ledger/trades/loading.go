@@ -80,10 +80,10 @@ func (d *registerDecoder) prefetchAccounts(row []byte) {
 	}
 }
 
-// Index makes the totals and indexes of a register that has been loaded whole, and returns its queues. The three parts of that
-// change nothing that another reads.
-func (r *Register) Index(beside func(func())) *Queues {
-	q := &Queues{register: r}
+// Index makes the totals and indexes of a register that has been loaded whole, and returns its queues as of some time. The three
+// parts of that change nothing that another reads.
+func (r *Register) Index(time int64, beside func(func())) *Queues {
+	q := &Queues{register: r, pressure: pressure{horizon: time}}
 	var others sync.WaitGroup
 	for _, fill := range [...]func(){q.fillRest, q.fillTrees} {
 		if beside == nil {
@@ -142,41 +142,63 @@ func gather[Key btree.Words](keys []Key, next Key) []Key {
 	return append(keys, next)
 }
 
+// fillRest also adds up the next night, or the first transfer after a restart would have to.
 func (q *Queues) fillRest() {
-	r := q.register
-	legs, datedLegs := r.estimateLegs()
-	q.debts.unpressed.low.Reserve(datedLegs)
-	q.pressure.due.out.low.Reserve(legs)
-	q.pressure.due.in.low.Reserve(legs)
+	r, p := q.register, &q.pressure
+	due, later, largest := r.estimateLegs(p.horizon)
+	if largest.legs >= leastNight {
+		p.night.next = datedKey{uint64(largest.time)}
+		p.night.next, later = p.night.end(), later-largest.legs
+		p.night.out.low.Reserve(largest.legs)
+		p.night.in.low.Reserve(largest.legs)
+	}
+	q.debts.unpressed.low.Reserve(later)
+	p.due.out.low.Reserve(due)
+	p.due.in.low.Reserve(due)
 	for t := range r.from(0) {
 		f := r.filingOf(t)
 		q.replaceInRest(filing{}, f, &queueKeys{}, new(f.keys()))
 	}
 }
 
-// estimateLegs returns about how many positions the trades debit that await no date, and the others. It looks at a sample.
-func (r *Register) estimateLegs() (undated, dated int) {
+// leastNight is how many legs it takes for that.
+const leastNight = 1 << 12
+
+// A dueTime has about how many positions the trades debit that await it.
+type dueTime struct {
+	time int64
+	legs int
+}
+
+// estimateLegs returns about how many positions the trades debit that are due by some time, and the others. It also returns the
+// largest due time soon after. It looks at a sample.
+func (r *Register) estimateLegs(time int64) (due, later int, largest dueTime) {
 	const oneIn, sharing = 64, 8 // One leg in so many has the position of another.
+	const each = oneIn - oneIn/sharing
 	var t trade
-	passed := 0
+	passed, soon := 0, map[int64]int{}
 	for _, packed := range r.byNumber.from(0) {
 		if passed++; passed%oneIn != 0 {
 			continue
 		}
 		for range packed.unpack(&t).owing {
-			if t.step == instruction.AwaitingDate {
-				dated += oneIn - oneIn/sharing
-			} else {
-				undated += oneIn - oneIn/sharing
+			if t.step != instruction.AwaitingDate || t.due <= time {
+				due += each
+				continue
+			}
+			if later += each; t.due <= time+nightsNotice {
+				if soon[t.due] += each; soon[t.due] > largest.legs {
+					largest = dueTime{t.due, soon[t.due]}
+				}
 			}
 		}
 	}
-	return undated, dated
+	return due, later, largest
 }
 
 // Follow gives a register that was loaded on top of base the totals and indexes of tip, which also comes from base. It then
 // changes those and tip's queues, trade by trade, as one block would have. If many have changed, as in a night, it is quicker to start afresh.
-func (r *Register) Follow(base, tip *Register, q *Queues, beside func(func())) {
+func (r *Register) Follow(base, tip *Register, q *Queues, time int64, beside func(func())) {
 	if r.cycle == tip.cycle {
 		r.run.inherit(tip.run)
 	}
@@ -188,7 +210,7 @@ func (r *Register) Follow(base, tip *Register, q *Queues, beside func(func())) {
 		}
 	}
 	if 2*len(numbers) > r.Len() {
-		*q = *r.Index(beside)
+		*q = *r.Index(time, beside)
 		return
 	}
 	q.recent = recentIndex{}

@@ -41,6 +41,27 @@ func (x *Run) Reach(p *state.Prepared) {
 		}
 	}
 	x.Update.Reach(p, maySettle)
+	if from, to := p.FromGuess.Party, p.ToGuess.Party; x.Overtaking && maySettle {
+		x.reachAhead(from, to, p.Bond)
+		if p.Bond != 0 {
+			from, to = to, from
+		}
+		x.reachAhead(from, to, p.Cash)
+	}
+}
+
+// reachAhead asks what the backlog may do to a leg's first position, and how far both are ahead of the clock.
+func (x *Run) reachAhead(from, to state.Party, asset uint64) {
+	short := x.queues.debts.assets.Get(asset)
+	if asset == 0 || short == 0 {
+		return
+	}
+	for _, f := range [...]*flows{&x.queues.pressure.due, &x.queues.pressure.night.flows} {
+		f.out.low.Prefetch(from.Word()<<shortAssetBits | short)
+		f.in.low.Prefetch(from.Word()<<shortAssetBits | short)
+	}
+	x.ReachLead(state.PositionKey{Party: from, Asset: asset})
+	x.ReachLead(state.PositionKey{Party: to, Asset: asset})
 }
 
 // guessedTerms returns the hash of the mandatory terms of one side of an instruction's trade.

@@ -316,18 +316,25 @@ func (t *trade) payee() state.Party { return t.sellersCash.For(t.seller) }
 func (t *trade) legs() [2]movement { return t.legsOf(t.remaining()) }
 
 func (t *trade) legsOf(part instruction.Movement) [2]movement {
-	return [2]movement{
-		{state.PositionKey{Party: t.seller, Asset: t.bond}, state.PositionKey{Party: t.buyer, Asset: t.bond}, part.Quantity},
-		{state.PositionKey{Party: t.payer(), Asset: t.cash}, state.PositionKey{Party: t.payee(), Asset: t.cash}, part.Amount},
-	}
+	return [2]movement{t.securitiesLeg(part.Quantity), t.cashLeg(part.Amount)}
+}
+
+func (t *trade) securitiesLeg(quantity uint64) movement {
+	return movement{state.PositionKey{Party: t.seller, Asset: t.bond}, state.PositionKey{Party: t.buyer, Asset: t.bond}, quantity}
+}
+
+func (t *trade) cashLeg(amount uint64) movement {
+	return movement{state.PositionKey{Party: t.payer(), Asset: t.cash}, state.PositionKey{Party: t.payee(), Asset: t.cash}, amount}
 }
 
 // moving yields those of the legs that have a quantity.
 func (t *trade) moving(yield func(movement) bool) {
-	for _, leg := range t.legs() {
-		if leg.quantity > 0 && !yield(leg) {
-			return
-		}
+	left := t.remaining()
+	if left.Quantity > 0 && !yield(t.securitiesLeg(left.Quantity)) {
+		return
+	}
+	if left.Amount > 0 {
+		yield(t.cashLeg(left.Amount))
 	}
 }
 

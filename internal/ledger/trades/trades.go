@@ -37,6 +37,8 @@ type Run struct {
 	// otherSide is memory for matchFor.
 	otherSide trade
 	firstDay  firstDay
+	// transfer is memory for contestingTransfer.
+	transfer trade
 	// These three are memory for the trades of one step: see unpacked.
 	wanted []uint64
 	room   []trade
