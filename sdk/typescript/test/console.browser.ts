@@ -269,6 +269,7 @@ test("the console", { timeout: 600_000 }, async (t) => {
   await step("lists the validators", async () => {
     await page.click("header >> text=Validators");
     await shows(page, ".listing tr", /^validator0relayabsent/);
+    await shows(page, ".listing tr", /^\d+\.\d+\.\d+\+\S+counts as approved\d+\.0+%validator\d/);
     await shows(page, "#trouble", "Absent: validator0, validator1, validator2.");
   });
 
