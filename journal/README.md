@@ -119,6 +119,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [catching-up](catching-up.md), [stampede](stampede.md) | A relay's return in seconds, and how it grows; the first design, in which every validator caught up |
 | [changing-roles](changing-roles.md) | Newcomers, new keys and new roles in a node that keeps running (partly superseded) |
 | [faults](faults.md) | Trials on real processes, and what they broke |
+| [canaries](canaries.md) | Approved builds: what names a build, who may try one, and a replay beside a running node |
 | [bad-upgrade](bad-upgrade.md) | Builds that compute wrong results, a deadlock between two of them, and the ways back |
 | [archives-by-stake](archives-by-stake.md) | Keeping the history on over a third of stake, what that costs, and checking the claims |
 | [running-a-node](running-a-node.md) | Half-closed streams, stuck logs, signals, and defaults that leaked |

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"flag"
 	"fmt"
 	"os"
@@ -18,6 +19,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/cli/clitest"
+	"github.com/tidewater-clearing/tidewater/internal/desk/governance"
 	"github.com/tidewater-clearing/tidewater/internal/devnet"
 	"github.com/tidewater-clearing/tidewater/internal/devnet/workload"
 	"github.com/tidewater-clearing/tidewater/internal/lab/next"
@@ -87,11 +89,16 @@ func TestABadBuildIsStoppedAtTheCanariesAndAGoodOneGoesEverywhere(t *testing.T) 
 	r.enact(old, "canaries --trial 2s "+numbers(r.canaries))
 	r.succeed(good, "build replay --out good.json --home "+r.home(0))
 	r.rollOut(good)
-	r.fail(old, r.amend("approve --replay bad.json "+r.nameOf(good)), "the replay is of the build")
 	r.await("the good build has passed its trial", func() bool {
-		_, err := r.run(old, r.amend("approve --replay good.json "+r.nameOf(good)))
-		return err == nil
+		output, _ := r.run(old, r.amend("approve --replay bad.json "+r.nameOf(good)))
+		return strings.Contains(output, "the replay is of the build")
 	})
+	var short governance.Replay
+	must.Succeed(t, json.Unmarshal(must.Get(os.ReadFile(filepath.Join(r.cluster.Dir, "good.json"))), &short))
+	short.From = short.To
+	must.Succeed(t, saveJSON(filepath.Join(r.cluster.Dir, "short.json"), short))
+	r.fail(old, r.amend("approve --replay short.json "+r.nameOf(good)), "must span 2s")
+	r.succeed(old, r.amend("approve --replay good.json "+r.nameOf(good)))
 	r.awaitInForce()
 	r.fail(old, r.amend("withdraw "+r.nameOf(old)), "could no longer vouch")
 	if took := r.rollOut(good); !slices.Equal(took, r.everyone) {

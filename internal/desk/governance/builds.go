@@ -22,6 +22,9 @@ const (
 	surveyPatience = 10 * time.Second
 	// replayLife is how much older than a trial its replay may be.
 	replayLife = 7 * 24 * time.Hour
+	// shortestReplay, or a trial if that is shorter, is how much of the chain a replay must span. A relay that has just skipped to a
+	// checkpoint can replay only seconds.
+	shortestReplay = 12 * time.Hour
 )
 
 // A Replay says that a build has computed the final results of some blocks in a row. It is its maker's word.
@@ -108,7 +111,7 @@ func (b *Builds) termsIn(now *State) (epoch.Terms, error) {
 	}
 	err = b.checkNoneIsBarred(&next)
 	for _, name := range b.Terms.Approve {
-		err = cmp.Or(err, b.checkReplay(name, now.Epoch), b.checkTrial(name, now))
+		err = cmp.Or(err, b.checkTrial(name, now), b.checkReplay(name, now.Epoch))
 	}
 	return &terms, err
 }
@@ -137,13 +140,15 @@ func (b *Builds) checkNoneIsBarred(next *epoch.Epoch) error {
 }
 
 func (b *Builds) checkReplay(name string, inForce *epoch.Epoch) error {
-	switch r := b.Replay; {
+	switch r, shortest := b.Replay, min(shortestReplay, inForce.Builds.Trial()); {
 	case r == nil:
 		return errors.New("it needs the file of a replay, which `tidewater build replay` writes")
 	case r.Build != name || r.Chain != inForce.Chain:
 		return fmt.Errorf("the replay is of the build %q, on the chain %v", r.Build, r.Chain)
 	case r.Busy == 0:
 		return errors.New("the replay had no block with instructions")
+	case r.To.Sub(r.From) < shortest:
+		return fmt.Errorf("the replay spans %v, and must span %v: run it again, or on a node that has been up for longer", r.To.Sub(r.From).Truncate(time.Second), shortest)
 	case time.Since(r.To) > inForce.Builds.Trial()+replayLife:
 		return fmt.Errorf("the replay ends on %s: run it again", r.To.Format(time.DateOnly))
 	}
