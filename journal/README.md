@@ -897,6 +897,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1116](bugs/bug-1116-bans-before-the-first-block.md) | a client that had banned every relay before its first block gave no warning | mended |
 | [1185](bugs/bug-1185-every-batcher-censors.md) | rows were late while every batcher censored | mended, but for what 298 to 300 list |
 | [1186](bugs/bug-1186-the-audit-let-an-open-trade-expire.md) | the audit let an open trade end as expired | mended |
+| [1130](bugs/bug-1130-a-damaged-note-barred-a-relay.md) | a damaged note of its first build barred a relay | mended |
 
 | What no design can mend | |
 |---|---|

@@ -70,7 +70,7 @@ func TestABadBuildIsStoppedAtTheCanariesAndAGoodOneGoesEverywhere(t *testing.T) 
 		r.await("the canary raises the alarm", func() bool { return must.Get(filepath.Glob(r.home(canary)+"/ledger/alarm")) != nil })
 		r.await("its trial is void", func() bool {
 			text, _ := os.ReadFile(r.home(canary) + "/ledger/trial")
-			return len(text) == 0 || strings.HasSuffix(string(text), " 0\n")
+			return len(text) == 0 || strings.Contains(string(text), " 0\n")
 		})
 	}
 	r.fail(old, r.amend(approveBad), "canary")

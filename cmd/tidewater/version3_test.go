@@ -64,7 +64,7 @@ func TestTheRecordedNetworkOfVersion3UpgradesUnderLoadAndGoesOn(t *testing.T) {
 	}
 	m.checkBooksOfVersion3()
 	for _, directory := range []string{"validators/3/data", "machines/first/ledger", "machines/standby/ledger"} {
-		if first, err := os.ReadFile(filepath.Join(devnet, directory, builds.FirstFile)); string(first) != must.Get(release.Build())+"\n" {
+		if first, err := os.ReadFile(filepath.Join(devnet, directory, builds.FirstFile)); !strings.HasPrefix(string(first), must.Get(release.Build())) {
 			t.Errorf("%s has %q as the build that brought version 4 in: %v", directory, first, err)
 		}
 	}

@@ -7,11 +7,11 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
-	"strings"
 
 	"github.com/tidewater-clearing/tidewater/internal/node/config"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
+	"github.com/tidewater-clearing/tidewater/internal/storage/record"
 )
 
 // FirstFile names the build with which a node came under protocol version 4. The chain can't list those builds: the amendment
@@ -38,7 +38,7 @@ func (f Files) firstPath() string {
 // First returns the node's first build, or "" if it has had none.
 func (f Files) First() (string, error) {
 	text, err := f.read(f.firstPath())
-	return strings.TrimSpace(string(text)), err
+	return string(text), err
 }
 
 // NoteFirst makes a build the node's first, unless it has one.
@@ -49,7 +49,7 @@ func (f Files) NoteFirst(name func() (string, error)) error {
 	} else if first, err = name(); err != nil {
 		return err
 	}
-	return disk.WriteFile(f.FS, f.firstPath(), []byte(first+"\n"))
+	return f.write(f.firstPath(), []byte(first))
 }
 
 // ApprovalPath is where KeepApproval writes.
@@ -60,7 +60,7 @@ func (f Files) KeepApproval(amendment *epoch.Amendment) error {
 	if err := f.FS.MakeDirectory(f.Home.Ledger.Data); err != nil {
 		return err
 	}
-	return disk.WriteFile(f.FS, f.ApprovalPath(), amendment.Append(nil))
+	return f.write(f.ApprovalPath(), amendment.Append(nil))
 }
 
 // Describe returns what the files say for a build. What they can't show counts against it, and the error says why.
@@ -86,10 +86,17 @@ func (f Files) approvalOf(name string, latest *epoch.Epoch) (serial uint64, _ er
 	return latest.ApprovalOf(name, amendment)
 }
 
-// read returns nil if there is no such file.
+func (f Files) write(path string, data []byte) error {
+	return disk.WriteFile(f.FS, path, record.AppendChecksum(data, 0, 0))
+}
+
+// read returns nil if there is no such file, or it is damaged. So damage is like a lost disk, and bars no relay from the build that it has had.
 func (f Files) read(path string) ([]byte, error) {
 	data, err := disk.ReadFile(f.FS, path)
-	if errors.Is(err, fs.ErrNotExist) {
+	if err == nil {
+		data, err = record.CheckPage(data, 0)
+	}
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, record.ErrCorrupt) {
 		return nil, nil
 	}
 	return data, err

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
-	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
 )
 
 const trialFile = "trial"
@@ -74,7 +73,7 @@ func (t *Trial) Save() error {
 	if agreed == t.saved {
 		return nil
 	}
-	err := disk.WriteFile(t.files.FS, t.path(), fmt.Appendf(nil, "%s %d\n", t.build, agreed.Milliseconds()))
+	err := t.files.write(t.path(), fmt.Appendf(nil, "%s %d\n", t.build, agreed.Milliseconds()))
 	if err == nil {
 		t.saved = agreed
 	}
