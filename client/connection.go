@@ -260,8 +260,12 @@ func (n *Connection) recentToken(ctx context.Context, signer instruction.Signer)
 
 // as returns a context that carries the signer's token, for one call that only a member may make.
 func (n *Connection) as(ctx context.Context, signer instruction.Signer) (context.Context, error) {
-	token, err := n.recentToken(ctx, signer)
 	ctx, call := connect.NewClientContext(ctx)
+	if supervisor, supervises := ctx.Value(supervisorKey{}).(instruction.Signer); supervises {
+		call.RequestHeader().Set(access.SubjectHeader, fmt.Sprint(signer.Member))
+		signer = supervisor
+	}
+	token, err := n.recentToken(ctx, signer)
 	call.RequestHeader().Set("Authorization", "Bearer "+token)
 	return ctx, err
 }

@@ -73,8 +73,10 @@ type Roles struct {
 	// Operators admit and suspend members when OperatorThreshold of them sign.
 	Operators         []uint64 `json:"operators"`
 	OperatorThreshold uint32   `json:"operator_threshold"`
-	// RecoveryDelay is how long a member has to object before the operators can give it a new key. The default is a
-	// week.
+	// Supervisors read every member's books. They have no other role, and no accounts.
+	Supervisors []uint64 `json:"supervisors,omitempty"`
+	// RecoveryDelay is how long a member has to object before the operators can give it a new key, and the notice that
+	// they must give of a supervisor. The default is a week.
 	RecoveryDelay Milliseconds `json:"key_recovery_delay_ms,omitempty"`
 }
 
@@ -215,7 +217,16 @@ func (f *File) validateMembers() error {
 	if roles.OperatorThreshold > instruction.MaxThreshold {
 		return fmt.Errorf("roles.operator_threshold: at most %d operators can sign beside an issuer", instruction.MaxThreshold)
 	}
+	for _, supervisor := range roles.Supervisors {
+		if slices.Contains(slices.Concat(roles.Issuers, roles.CashAgents, roles.Operators), supervisor) {
+			return fmt.Errorf("roles.supervisors: member %d has another role", supervisor)
+		}
+		if f.Version.Number() < Version4 {
+			return fmt.Errorf("roles.supervisors: needs protocol version %d", Version4)
+		}
+	}
 	return errors.Join(
+		validateRole("supervisors", roles.Supervisors, members),
 		validateRole("issuers", roles.Issuers, members),
 		validateRole("cash_agents", roles.CashAgents, members),
 		validateRole("operators", roles.Operators, members))
@@ -280,10 +291,7 @@ func (f *File) ChainID() Hash {
 		out = wire.AppendBytes(out, member.BIC)
 	}
 	for _, holders := range [][]uint64{f.Roles.Issuers, f.Roles.CashAgents, f.Roles.Operators} {
-		out = binary.AppendUvarint(out, uint64(len(holders)))
-		for _, holder := range holders {
-			out = binary.BigEndian.AppendUint64(out, holder)
-		}
+		out = appendHolders(out, holders)
 	}
 	out = binary.BigEndian.AppendUint32(out, f.Roles.OperatorThreshold)
 	out = f.Settlement.append(append(out, f.Opening[:]...))
@@ -295,5 +303,17 @@ func (f *File) ChainID() Hash {
 	if f.Roles.RecoveryDelay > 0 {
 		out = binary.BigEndian.AppendUint32(out, uint32(f.Roles.RecoveryDelay))
 	}
-	return sha256.Sum256(f.appendApprovedRelays(f.Version.append(f.Predecessor.append(out))))
+	out = f.appendApprovedRelays(f.Version.append(f.Predecessor.append(out)))
+	if len(f.Roles.Supervisors) > 0 {
+		out = appendHolders(append(out, "tidewater/supervisors"...), f.Roles.Supervisors)
+	}
+	return sha256.Sum256(out)
+}
+
+func appendHolders(out []byte, holders []uint64) []byte {
+	out = binary.AppendUvarint(out, uint64(len(holders)))
+	for _, holder := range holders {
+		out = binary.BigEndian.AppendUint64(out, holder)
+	}
+	return out
 }

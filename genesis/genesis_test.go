@@ -64,7 +64,7 @@ func eachChange(value reflect.Value, path string, check func(path string)) {
 func TestTheChainIDCoversEveryField(t *testing.T) {
 	file := example(t)
 	file.Predecessor = &genesis.Predecessor{Seats: []genesis.Seat{{}}, Operators: []genesis.MemberKey{{}}, Keys: []genesis.MemberKey{{}}, Amendments: []genesis.Bytes{{1}}}
-	file.ApprovedRelays = append(file.ApprovedRelays, 0)
+	file.ApprovedRelays, file.Roles.Supervisors = append(file.ApprovedRelays, 0), []uint64{9}
 	chainID := file.ChainID()
 	eachChange(reflect.ValueOf(file).Elem(), "", func(path string) {
 		if file.ChainID() == chainID {

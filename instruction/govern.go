@@ -77,12 +77,14 @@ type Governance struct {
 	Amendment string
 }
 
-// A Role is a right to change the supply of assets.
+// A Role is a right to change the supply of assets, or to supervise.
 type Role uint8
 
 const (
 	Issuer Role = iota + 1
 	CashAgent
+	// A Supervisor reads every member's books, from protocol version 4 on. It has no account and no other office.
+	Supervisor
 )
 
 func (r Role) String() string {
@@ -91,18 +93,20 @@ func (r Role) String() string {
 		return "issuer"
 	case CashAgent:
 		return "cash-agent"
+	case Supervisor:
+		return "supervisor"
 	}
 	return fmt.Sprintf("role %d", uint8(r))
 }
 
 // ParseRole is the inverse of Role.String.
 func ParseRole(name string) (Role, error) {
-	for _, role := range []Role{Issuer, CashAgent} {
+	for _, role := range []Role{Issuer, CashAgent, Supervisor} {
 		if role.String() == name {
 			return role, nil
 		}
 	}
-	return 0, invalid("role", "%q is neither %v nor %v", name, Issuer, CashAgent)
+	return 0, invalid("role", "%q is not %v, %v or %v", name, Issuer, CashAgent, Supervisor)
 }
 
 // Senders of petitions have numbers that no member can have. A ref belongs to its sender, so a petition can never use
@@ -186,8 +190,8 @@ func (in *Instruction) validateGovernance() error {
 		return invalid("subject", "numbers from %d to %d are kept for validators", firstPetitioner, Anyone)
 	case uses&hasVersion != 0 && in.Version == 0 && in.Kind != RevokeUser:
 		return invalid("version", "must be one more than that of the key that was lost")
-	case uses&hasRole != 0 && in.Role != Issuer && in.Role != CashAgent:
-		return invalid("role", "is neither %v nor %v", Issuer, CashAgent)
+	case uses&hasRole != 0 && (in.Role < Issuer || in.Role > Supervisor):
+		return invalid("role", "is not %v, %v or %v", Issuer, CashAgent, Supervisor)
 	case uses&hasAsset != 0:
 		return CheckAsset(in.Asset)
 	case uses&hasAmendment != 0 && (in.Amendment == "" || len(in.Amendment) > MaxAmendmentSize):

@@ -12,6 +12,8 @@ func (in *Instruction) NewestField() (name string, version uint32) {
 		return "agent", 4
 	case in.Kind.IsForLock():
 		return "kind", 4
+	case in.Role == Supervisor:
+		return "role", 4
 	case in.ClosingLeg:
 		return "closing_leg", 3
 	}

@@ -179,6 +179,7 @@ func (d *desk) listNodes(file *genesis.File) ([]client.Node, error) {
 type memberDesk struct {
 	desk
 	key string
+	of  uint64
 }
 
 func (d *memberDesk) addFlags(command *cobra.Command) {
@@ -191,6 +192,9 @@ func (d *memberDesk) run(command *cobra.Command, act func(context.Context, *clie
 	signer, err := readSigner(d.key)
 	if err != nil {
 		return err
+	}
+	if command.Flags().Changed("of") {
+		return d.runAsSupervisor(command, signer, act)
 	}
 	return d.desk.run(command, func(ctx context.Context, c *client.Client) error { return act(ctx, c, signer) })
 }

@@ -64,6 +64,13 @@ func printGovernance(output io.Writer, s governance.Summary) error {
 	if len(s.ApprovedRelays) > 0 {
 		fmt.Fprintf(table, "approved relays\t%s\n", strings.Trim(fmt.Sprint(s.ApprovedRelays), "[]"))
 	}
+	for _, supervisor := range s.Supervisors {
+		if supervisor.NoticeUntil == 0 {
+			fmt.Fprintf(table, "supervisor\tmember %d, since the founding\n", supervisor.Member)
+		} else {
+			fmt.Fprintf(table, "supervisor\tmember %d, who may read every member's books after %s\n", supervisor.Member, formatTime(supervisor.NoticeUntil))
+		}
+	}
 	if len(s.Builds) > 0 {
 		fmt.Fprintf(table, "approved builds\t%s\n", strings.Join(s.Builds, " "))
 		fmt.Fprintf(table, "canaries\t%v, for trials of %v\n", s.Canaries, time.Duration(s.TrialSeconds)*time.Second)

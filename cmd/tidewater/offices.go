@@ -10,8 +10,8 @@ import (
 func newAppointCommand() *cobra.Command {
 	return newRoleCommand(instruction.Appoint, cobra.Command{
 		Use:     "appoint --key FILE --ref REF --member NUMBER --role ROLE",
-		Short:   "Make a member an issuer or a cash agent",
-		Long:    "Let a member issue bonds, or fund cash." + operatorsHelp,
+		Short:   "Make a member an issuer, a cash agent or a supervisor",
+		Long:    "Let a member issue bonds, fund cash, or supervise. A supervisor has no account and no other role, and gets its powers\nafter the same notice as a new key." + operatorsHelp,
 		Example: "  tidewater appoint --key operator-a.key --ref P-9 --member 9 --role issuer --draft P-9.draft",
 	})
 }
@@ -19,7 +19,7 @@ func newAppointCommand() *cobra.Command {
 func newDismissCommand() *cobra.Command {
 	return newRoleCommand(instruction.Dismiss, cobra.Command{
 		Use:     "dismiss --key FILE --ref REF --member NUMBER --role ROLE",
-		Short:   "End a member's role as an issuer or a cash agent",
+		Short:   "End a member's role as an issuer, a cash agent or a supervisor",
 		Long:    "End a member's role. Its assets can still be transferred, but their supply is fixed until you assign them." + operatorsHelp,
 		Example: "  tidewater dismiss --key operator-a.key --ref D-9 --member 9 --role cash-agent --draft D-9.draft",
 	})
@@ -28,7 +28,7 @@ func newDismissCommand() *cobra.Command {
 func newRoleCommand(kind instruction.Kind, help cobra.Command) *cobra.Command {
 	in := instruction.Instruction{Kind: kind}
 	command := newOperatorsCommand(&in, help)
-	command.Flags().Func("role", "the `ROLE`: issuer or cash-agent", func(name string) (err error) {
+	command.Flags().Func("role", "the `ROLE`: issuer, cash-agent or supervisor", func(name string) (err error) {
 		in.Role, err = instruction.ParseRole(name)
 		return err
 	})

@@ -61,6 +61,7 @@ for the next: up to 48 s with the default parameters. With --latest it takes the
 	command.Flags().BoolVar(&latest, "latest", false, "with --proof, don't wait for the statement to cover the newest block")
 	d.addFlags(command)
 	d.addStale(command)
+	d.addOf(command)
 	command.MarkFlagsMutuallyExclusive("account", "proof", "pledged")
 	return command
 }

@@ -47,6 +47,7 @@ func newStatementCommand() *cobra.Command {
 	flags.StringVar(&r.proof, "proof", "", "also save the statement with its proof in this `FILE`")
 	r.addFlags(command)
 	r.addStale(command)
+	r.addOf(command)
 	for _, date := range []string{"from", "to"} {
 		command.MarkFlagsMutuallyExclusive(date, "from-height")
 		command.MarkFlagsMutuallyExclusive(date, "to-height")

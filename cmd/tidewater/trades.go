@@ -66,6 +66,7 @@ Check the terms against your own record before you match them.`,
 	command.Flags().Uint64Var(&counterparty, "counterparty", 0, "list only those with this `MEMBER`")
 	d.addFlags(command)
 	d.addStale(command)
+	d.addOf(command)
 	return command
 }
 

@@ -58,7 +58,7 @@ func printUsers(output io.Writer, all client.Users, asJSON bool) error {
 // findUser asks the network for the number of the user with a name or a key. If there is none, and --ref is that of
 // a revocation, it is the user whom that revoked.
 func (s *submission) findUser(command *cobra.Command, name string, key instruction.Key) (number uint64, _ error) {
-	err := (&memberDesk{s.desk, s.keys[0]}).run(command, func(ctx context.Context, c *client.Client, signer instruction.Signer) error {
+	err := (&memberDesk{desk: s.desk, key: s.keys[0]}).run(command, func(ctx context.Context, c *client.Client, signer instruction.Signer) error {
 		all, err := c.Users(ctx, signer)
 		at := slices.IndexFunc(all.Users, func(user client.User) bool { return user.Name == name || user.Key == key })
 		if at < 0 && (err == nil || errors.Is(err, client.ErrStale)) && s.ref != "" { // This may be the revocation's own ref, sent again.

@@ -41,7 +41,7 @@ a chain that a restart has given up is refused, once that file has the restart: 
 A receipt is a JSON file or the compact form that the API gives; - reads standard input.
 A file may hold many, one to a line, as "tidewater submit --receipts FILE.jsonl" writes them.
 What "tidewater authorisation" saves is verified likewise, with its signatures, and so is what
-"tidewater positions --proof" or "tidewater statement --proof" saves: that each row is true, and that none is missing.
+"positions", "statement" or "holders" saves with --proof: that each row is true, and that none is missing.
 
 The exit status is 1 if any does not verify. It is 4 if all do, but one has a warning: its validators have retired, or it is a
 statement with a row that is known to be wrong. A genuine receipt may be of a refusal: read its outcome.`,
@@ -169,6 +169,9 @@ func (v *verification) verify(data []byte) ([]receipt.Field, error) {
 	}
 	if mayBeOther && statement.IsProven(data) {
 		return v.verifyPeriod(data)
+	}
+	if mayBeOther && statement.IsHolders(data) {
+		return v.verifyHolders(data)
 	}
 	if mayBeOther && receipt.IsAuthorisation(data) {
 		a, err := v.verifier.VerifyAuthorisation(data)

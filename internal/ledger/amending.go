@@ -26,6 +26,8 @@ type Governance struct {
 	Last    epoch.Serials
 	Roles   genesis.Roles
 	Notices []Notice
+	// Supervisors has those whose notice is running too.
+	Supervisors []Supervisor
 }
 
 // Succession returns the epoch, and the change to it that is proposed or running.
@@ -33,7 +35,7 @@ func (m *Membership) Succession() *Succession { return m.amendments.Succession }
 
 // Governance returns who governs.
 func (m *Membership) Governance() Governance {
-	return Governance{m.height, m.amendments.Succession, m.amendments.Waiting(), m.amendments.Serials(), m.members.Roles, m.members.Notices()}
+	return Governance{m.height, m.amendments.Succession, m.amendments.Waiting(), m.amendments.Serials(), m.members.Roles, m.members.Notices(), m.Supervisors()}
 }
 
 // presentMembers shows package amendments the members. It follows a pointer to them, since a block that changes them
@@ -50,6 +52,8 @@ func (p presentMembers) IsOperator(id uint64) bool {
 	return slices.Contains((*p.at).Roles.Operators, id)
 }
 func (p presentMembers) IsSuspended(id uint64) bool { return (*p.at).Find(id).Suspended }
+
+func (p presentMembers) IsNamedSupervisor(id uint64) bool { return (*p.at).IsNamedSupervisor(id) }
 
 func (p presentMembers) IsPresentKey(id uint64, key genesis.Key) bool {
 	return (*p.at).IsPresentKey(id, key) && p.users.RevokedAt(id, uint64(len((*p.at).Find(id).Keys)-1)) == 0

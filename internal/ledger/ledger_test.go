@@ -90,6 +90,9 @@ func TestAgreesWithNaiveLedgerThroughForksAndRestarts(t *testing.T) {
 	t.Run("collateral", func(t *testing.T) { maps.Copy(seen, runTrials(t, state.StandardLimits, withCollateral)) })
 	t.Run("locks", func(t *testing.T) { maps.Copy(seen, runTrials(t, state.StandardLimits, withCollateral, withLocks)) })
 	t.Run("locks and users", func(t *testing.T) { runTrials(t, tightLimits, withLocks, withUsers) })
+	t.Run("oversight", func(t *testing.T) {
+		maps.Copy(seen, runTrials(t, state.StandardLimits, withCollateral, withLocks, withOversight))
+	})
 	t.Run("collateral and users", func(t *testing.T) { runTrials(t, state.StandardLimits, withCollateral, withUsers) })
 	for _, outcome := range append(instruction.Outcomes(), netted, proceeds) {
 		if expected := outcome <= instruction.BeingRepaid || !outcome.Ended() && !outcome.IsFailing() && outcome != instruction.Standing && outcome != instruction.Swept && outcome != instruction.AwaitingTurn; expected && seen[outcome] == 0 && outcome != instruction.RefUsed && outcome != instruction.TooManyOpen && outcome != instruction.LimitReached {
@@ -97,6 +100,8 @@ func TestAgreesWithNaiveLedgerThroughForksAndRestarts(t *testing.T) {
 		}
 	}
 }
+
+func withOversight(s *ledgertest.Source) { s.Oversight = true }
 
 func withLocks(s *ledgertest.Source) { s.Locks = true }
 

@@ -47,6 +47,14 @@ func holdersOf(roles *genesis.Roles, role instruction.Role) *[]uint64 {
 
 // setRole leaves a dismissed member's assets as they are. Nobody can change their supply until they are assigned.
 func (x *execution) setRole(subject uint64, role instruction.Role, held bool) instruction.Outcome {
+	switch {
+	case role == instruction.Supervisor && held:
+		return x.appointSupervisor(subject)
+	case role == instruction.Supervisor:
+		return x.dismissSupervisor(subject)
+	case held && x.Members.IsNamedSupervisor(subject):
+		return instruction.NotPermitted
+	}
 	holders := holdersOf(&x.OwnMembers().Roles, role)
 	*holders = slices.DeleteFunc(slices.Clone(*holders), func(holder uint64) bool { return holder == subject })
 	if held {
@@ -64,6 +72,9 @@ func (x *execution) assign(asset string, subject uint64) instruction.Outcome {
 	index := x.Assets.Index(state.AssetCode(asset))
 	if index == state.UnknownAsset || !slices.Contains(*holdersOf(&x.Members.Roles, role), subject) {
 		return instruction.NotPermitted
+	}
+	if role == instruction.Issuer && x.Protocol >= 4 && x.Assets.Owners[index] != subject {
+		x.OwnMembers().HandOver(state.Handover{Bond: state.AssetCode(asset), NoticeUntil: x.noticeUntil()}, x.block.Time)
 	}
 	own := x.OwnAssets()
 	own.Owners = slices.Clone(own.Owners)

@@ -19,8 +19,7 @@ func (x *execution) announceKey(p *state.Prepared) instruction.Outcome {
 	if p.Version != uint64(len(x.Members.Find(p.Subject).Keys)) {
 		return instruction.NotPermitted
 	}
-	until := x.block.Time + x.Members.Roles.KeyRecoveryDelay().Milliseconds()
-	x.OwnMembers().Find(p.Subject).Notice = &Notice{Member: p.Subject, Key: p.Key, Version: p.Version, Until: until}
+	x.OwnMembers().Find(p.Subject).Notice = &Notice{Member: p.Subject, Key: p.Key, Version: p.Version, Until: x.noticeUntil()}
 	if x.amendments.HoldsBackLists() { // One may have an earlier notice's key.
 		x.amending.RetractOutdatedLists()
 	}

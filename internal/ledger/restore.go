@@ -27,7 +27,7 @@ func Open(file *genesis.File, opening io.Reader, size int64) (*Ledger, error) {
 	if len(file.Members) > state.StandardLimits.Members {
 		return nil, fmt.Errorf("the genesis file has more than %d members", state.StandardLimits.Members)
 	}
-	founders := &state.Members{Roles: file.Roles}
+	founders := state.NewMembers(file.Roles)
 	for _, founder := range file.Members {
 		founders.Add(state.MemberRecord{ID: founder.ID, BIC: founder.BIC, Keys: []state.MemberKey{{Key: instruction.Key(founder.Key)}}})
 	}
@@ -42,6 +42,11 @@ func Open(file *genesis.File, opening io.Reader, size int64) (*Ledger, error) {
 	}
 	if genesis.Hash(sum.Sum(nil)) != file.Opening {
 		return nil, errors.New("opening positions: they are not the ones that the genesis file names")
+	}
+	for _, supervisor := range file.Roles.Supervisors {
+		if index, _ := founders.Index(supervisor); books[index].Accounts.Size() > 0 {
+			return nil, fmt.Errorf("opening positions: member %d is a supervisor, and can have no account", supervisor)
+		}
 	}
 	return newLedger(file, &layer{registry: parts}, books, new(trades.Queues)), nil
 }

@@ -45,6 +45,7 @@ type State struct {
 	Last                epoch.Serials
 	Issuers, CashAgents []uint64
 	Notices             []*v1.KeyNotice
+	Supervisors         []*v1.Supervisor
 
 	history *epoch.History
 }
@@ -74,7 +75,7 @@ func read(ctx context.Context, c *client.Client, ask func(context.Context) (*v1.
 	if !proven {
 		return nil, fmt.Errorf("a relay says that epoch %d is in force, and none has its handover", said.Epoch)
 	}
-	s := &State{Height: said.FinalHeight, Epoch: inForce, Issuers: said.Issuers, CashAgents: said.CashAgents, Notices: said.Notices}
+	s := &State{Height: said.FinalHeight, Epoch: inForce, Issuers: said.Issuers, CashAgents: said.CashAgents, Notices: said.Notices, Supervisors: said.Supervisors}
 	s.Last = epoch.Serials{Table: said.LastTableSerial, Upgrade: said.LastUpgradeSerial, Rotations: said.LastRotationSerials}
 	s.history = c.Verifier().History()
 	if err := s.decode(said); err != nil {

@@ -12,18 +12,19 @@ import (
 
 // A Summary is a State for people and for scripts. Members are text, since many JSON readers would round them.
 type Summary struct {
-	Height     uint64             `json:"final_height"`
-	Epoch      uint32             `json:"epoch"`
-	Version    uint32             `json:"version"`
-	Parameters genesis.Parameters `json:"parameters"`
-	Validators []Row              `json:"validators"`
-	Operators  []string           `json:"operators"`
-	Threshold  uint32             `json:"operator_threshold"`
-	Issuers    []string           `json:"issuers"`
-	CashAgents []string           `json:"cash_agents"`
-	Change     *Progress          `json:"change"`
-	Amendments []Pending          `json:"amendments"`
-	Notices    []Notice           `json:"notices"`
+	Height      uint64             `json:"final_height"`
+	Epoch       uint32             `json:"epoch"`
+	Version     uint32             `json:"version"`
+	Parameters  genesis.Parameters `json:"parameters"`
+	Validators  []Row              `json:"validators"`
+	Operators   []string           `json:"operators"`
+	Threshold   uint32             `json:"operator_threshold"`
+	Issuers     []string           `json:"issuers"`
+	CashAgents  []string           `json:"cash_agents"`
+	Supervisors []Supervisor       `json:"supervisors,omitempty"`
+	Change      *Progress          `json:"change"`
+	Amendments  []Pending          `json:"amendments"`
+	Notices     []Notice           `json:"notices"`
 	// Builds are the approved ones, and are empty until the operators have listed some.
 	Builds       []string      `json:"approved_builds"`
 	Canaries     []stake.Index `json:"canaries"`
@@ -73,6 +74,12 @@ type Notice struct {
 	Until   int64  `json:"until_ms"`
 }
 
+// A Supervisor has its powers after NoticeUntil.
+type Supervisor struct {
+	Member      uint64 `json:"member,string"`
+	NoticeUntil int64  `json:"notice_until_ms"`
+}
+
 // Summarize returns the Summary of a state. If a change is proposed, it asks a node how much stake is ready.
 func Summarize(ctx context.Context, c *client.Client, s *State) Summary {
 	summary := Summary{
@@ -96,6 +103,9 @@ func Summarize(ctx context.Context, c *client.Client, s *State) Summary {
 	}
 	for _, operator := range s.Epoch.Operators {
 		summary.Operators = append(summary.Operators, fmt.Sprint(operator.Member))
+	}
+	for _, supervisor := range s.Supervisors {
+		summary.Supervisors = append(summary.Supervisors, Supervisor{supervisor.Member, supervisor.NoticeUntilMs})
 	}
 	for _, n := range s.Notices {
 		summary.Notices = append(summary.Notices, Notice{n.Member, n.Key, n.Version, n.UntilMs})

@@ -174,3 +174,14 @@ func harmless(text string) string {
 	}
 	return text
 }
+
+// WriteCSV writes a row for each holder.
+func (h *Holders) WriteCSV(output io.Writer) error {
+	lines := csv.NewWriter(output)
+	_ = lines.Write([]string{"member", "account", "quantity"}) // Error reports any failure.
+	for _, held := range h.Holders {
+		_ = lines.Write([]string{decimal(held.Member), harmless(held.Account), instruction.FormatAmount(h.Asset, held.Quantity)})
+	}
+	lines.Flush()
+	return lines.Error()
+}

@@ -14,6 +14,7 @@ type Members interface {
 	IsOperator(id uint64) bool
 	IsPresentKey(id uint64, key genesis.Key) bool
 	IsSuspended(id uint64) bool
+	IsNamedSupervisor(id uint64) bool
 	// DueKey returns the key of a member's notice, if that has run out.
 	DueKey(id uint64, now int64) (genesis.Key, bool)
 }

@@ -267,6 +267,9 @@ func (c *check) screenOperators() error {
 		if !c.members.IsPresentKey(operator.Member, operator.Key) || c.members.IsSuspended(operator.Member) {
 			return fmt.Errorf("member %d is not an operator in good standing with that key", operator.Member)
 		}
+		if c.members.IsNamedSupervisor(operator.Member) {
+			return fmt.Errorf("member %d is a supervisor, and can't be an operator", operator.Member)
+		}
 	}
 	if appoints && c.amendments.Epoch.GuardsAmendments() && Approvers(c.members, terms.Operators, c.now) < min(len(terms.Operators), int(terms.Threshold)) {
 		return errors.New("the list must reach its threshold without operators who are suspended, or whose key is replaced, revoked or to be restored")

@@ -87,6 +87,8 @@ type Source struct {
 	Collateral bool
 	// Locks adds trades that are paid outside. It needs Schedules.
 	Locks bool
+	// Oversight adds supervisors.
+	Oversight bool
 	// Crowded draws little else than trades that compete for a few positions.
 	Crowded bool
 	// Unordered adds refs that don't rise, and Void and Reserve.
@@ -128,6 +130,9 @@ func (s *Source) Block(size int, now int64, versions map[uint64]uint64) (bodies 
 		}
 		if s.Locks {
 			in = s.locking(in, now)
+		}
+		if s.Oversight {
+			in = s.overseen(in)
 		}
 		if s.Unordered {
 			in = s.unordered(in, now)

@@ -12,6 +12,9 @@ func (n *Ledger) isOpen(account instruction.Account) bool {
 }
 
 func (n *Ledger) open(in instruction.Instruction) instruction.Outcome {
+	if n.isNamedSupervisor(in.To.Member) {
+		return instruction.NotPermitted
+	}
 	others := 0
 	for account := range n.accounts {
 		if account.Member == in.To.Member && account != in.To {

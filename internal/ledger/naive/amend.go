@@ -260,7 +260,7 @@ func (n *Ledger) screen(sender uint64, amendment *epoch.Amendment) instruction.O
 func (n *Ledger) inGoodStanding(amendment *epoch.Amendment) bool {
 	good := func(id uint64, key genesis.Key) bool {
 		member, known := n.Members[id]
-		return known && !member.Suspended && member.Key == instruction.Key(key) && !n.revoked[n.ownKey(id)]
+		return known && !member.Suspended && member.Key == instruction.Key(key) && !n.revoked[n.ownKey(id)] && !n.isNamedSupervisor(id)
 	}
 	for _, approval := range amendment.Approvals {
 		if operator, _ := n.Amendments.base().JudgeOf(amendment, n.Amendments.Waiting).Operator(approval.Member); !good(approval.Member, operator.Key) {

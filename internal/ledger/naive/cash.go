@@ -111,7 +111,7 @@ func (n *Ledger) total(in instruction.Instruction) instruction.Outcome {
 		return instruction.UnknownBond
 	case !n.isRegistered(in.Asset):
 		return instruction.UnknownCurrency
-	case n.owners[in.Asset] != in.By:
+	case n.owners[in.Asset] != in.By && !n.supervises(in.By):
 		return instruction.NotPermitted
 	case !supply.IsInt64():
 		return instruction.Overflow

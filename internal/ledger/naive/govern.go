@@ -109,6 +109,10 @@ func (n *Ledger) changeOffices(in instruction.Instruction) instruction.Outcome {
 	}
 	_, exists := n.owners[in.Asset]
 	switch {
+	case in.Role == instruction.Supervisor:
+		return n.changeSupervisors(in)
+	case in.Kind == instruction.Appoint && n.isNamedSupervisor(in.Subject):
+		return instruction.NotPermitted
 	case in.Kind == instruction.Appoint:
 		*holders = append(slices.Clone(*holders), in.Subject)
 	case in.Kind == instruction.Dismiss:

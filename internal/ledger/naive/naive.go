@@ -21,7 +21,8 @@ type Ledger struct {
 	Leaves    []Leaf
 	blockTime int64
 
-	roles      genesis.Roles
+	roles genesis.Roles
+	oversight
 	limits     Limits
 	accounts   map[instruction.Account]bool // whether each accepts what is unsolicited
 	positions  map[position]uint64
@@ -76,6 +77,7 @@ func New(file *genesis.File, holdings []Holding, limits Limits) *Ledger {
 		owners: map[string]uint64{}, bonds: map[string]bond{}, made: map[uint64]int{}, extraRoom: map[uint64]int{}, pastKeys: map[uint64][]instruction.Key{},
 		notices: map[uint64]notice{}}
 	n.Amendments = PendingAmendments{Scheme: chain.BLS(), Epoch: epoch.First(file), fullAt: map[uint64]int64{}, keysFullAt: map[uint64]int64{}, replacedAt: map[uint64]int64{}}
+	n.oversight = newOversight(file.Roles.Supervisors)
 	n.firstProtocol = n.Amendments.Epoch.Version
 	for _, m := range file.Members {
 		n.Members[m.ID] = Member{ID: m.ID, Key: instruction.Key(m.Key), BIC: m.BIC}

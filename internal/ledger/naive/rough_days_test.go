@@ -125,6 +125,7 @@ func newRoughDay(seed uint64, validators []genesis.Validator, kind roughness) *d
 func (d *day) addAnything() {
 	anything, n := ledgertest.NewSource(d.seed), naive.New(d.file, d.holdings, naive.Limits(d.open(math.MaxInt).Limits))
 	anything.Schedules, anything.Payouts, anything.Collateral, anything.Unordered = true, true, true, true
+	anything.Locks = d.seed%2 == 1
 	for i := range d.blocks {
 		block, versions := &d.blocks[i], map[uint64]uint64{}
 		for id, member := range n.Members {

@@ -11,6 +11,9 @@ func (u *Update) Open(p *Prepared) instruction.Outcome {
 	if refusal != Unrefused {
 		return refusal
 	}
+	if u.Members.IsNamedSupervisor(p.To.Member) {
+		return instruction.NotPermitted
+	}
 	opened, refusal := u.EnsureOpen(member, p.To.ID)
 	if refusal != Unrefused {
 		return refusal

@@ -91,7 +91,7 @@ func (u *Update) AskWithdrawal(p *Prepared) instruction.Outcome {
 	return u.Settle(&Exchange{Kind: p.Kind, Seller: to.Place(), Buyer: from.Place(), Cash: p.Cash, Movement: instruction.Movement{Amount: p.Amount}})
 }
 
-// Total tells an issuer or a cash agent the supply of its asset.
+// Total tells an issuer or a cash agent the supply of its asset, and a supervisor that of any.
 func (u *Update) Total(p *Prepared, body []byte) instruction.Outcome {
 	asset, isCash := u.Assets.Index(AssetCode(p.Asset)), instruction.IsCurrency(p.Asset)
 	total := instruction.Movement{Quantity: u.SupplyOf(asset).Low}
@@ -100,7 +100,7 @@ func (u *Update) Total(p *Prepared, body []byte) instruction.Outcome {
 		return instruction.UnknownCurrency
 	case asset == UnknownAsset:
 		return instruction.UnknownBond
-	case u.Assets.Owners[asset] != p.By:
+	case u.Assets.Owners[asset] != p.By && !u.Members.Supervises(p.By, u.Time):
 		return instruction.NotPermitted
 	case u.SupplyOf(asset).Exceeds(MaxPosition):
 		return instruction.Overflow

@@ -19,7 +19,7 @@ func EncodeMembers(e codec.Encoder, m *Members) {
 		}
 		encodeNotice(e, member.Notice)
 	}
-	encodeRoles(e, m.Roles)
+	encodeRoles(e, m)
 }
 
 func DecodeMembers(d *codec.Decoder) *Members {
@@ -39,7 +39,7 @@ func DecodeMembers(d *codec.Decoder) *Members {
 		next.Notice = decodeNotice(d, &next)
 		m.Add(next)
 	}
-	m.Roles = decodeRoles(d)
+	decodeRoles(d, m)
 	return m
 }
 
@@ -55,22 +55,35 @@ func DecodeKey(d *codec.Decoder) MemberKey {
 	return MemberKey{instruction.Key(d.Take(len(instruction.Key{}))), instruction.RefKey(d.Take(len(instruction.RefKey{}))), d.Number()}
 }
 
-func encodeRoles(e codec.Encoder, roles genesis.Roles) {
+// hasOversight is added to the threshold. Without it, the bytes are those of protocol version 3.
+const hasOversight = 1 << 32
+
+func encodeRoles(e codec.Encoder, m *Members) {
+	roles := &m.Roles
 	for _, holders := range [][]uint64{roles.Issuers, roles.CashAgents, roles.Operators} {
 		e.Number(len(holders))
 		e.Numbers(holders...)
 	}
-	e.Numbers(uint64(roles.OperatorThreshold), uint64(roles.RecoveryDelay))
+	if m.Oversight.isEmpty() {
+		e.Numbers(uint64(roles.OperatorThreshold), uint64(roles.RecoveryDelay))
+		return
+	}
+	e.Numbers(uint64(roles.OperatorThreshold)+hasOversight, uint64(roles.RecoveryDelay))
+	m.Oversight.encode(e)
 }
 
-func decodeRoles(d *codec.Decoder) (roles genesis.Roles) {
+func decodeRoles(d *codec.Decoder, m *Members) {
+	roles := &m.Roles
 	for _, holders := range []*[]uint64{&roles.Issuers, &roles.CashAgents, &roles.Operators} {
 		for count := d.Count(codec.Unlimited); count > 0 && d.Err == nil; count-- {
 			*holders = append(*holders, d.Number())
 		}
 	}
-	roles.OperatorThreshold, roles.RecoveryDelay = uint32(d.Number()), genesis.Milliseconds(d.Number())
-	return roles
+	threshold := d.Number()
+	roles.OperatorThreshold, roles.RecoveryDelay = uint32(threshold), genesis.Milliseconds(d.Number())
+	if threshold >= hasOversight {
+		m.decodeOversight(d)
+	}
 }
 
 func encodeNotice(e codec.Encoder, n *Notice) {

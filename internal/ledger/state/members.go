@@ -27,7 +27,19 @@ type Member struct {
 type Members struct {
 	List    []MemberRecord
 	indexes hashtable.Index
-	Roles   genesis.Roles
+	// Roles has no supervisors: Oversight does.
+	Roles genesis.Roles
+	Oversight
+}
+
+// NewMembers returns the roles of a genesis file, with no member added yet. Its supervisors need no notice.
+func NewMembers(roles genesis.Roles) *Members {
+	m := &Members{Roles: roles}
+	for _, supervisor := range roles.Supervisors {
+		m.Supervisors = append(m.Supervisors, Supervisor{Member: supervisor})
+	}
+	m.Roles.Supervisors = nil
+	return m
 }
 
 type MemberRecord struct {
@@ -87,7 +99,9 @@ func (m *Members) Add(newcomer MemberRecord) {
 	m.indexes.Set(newcomer.ID, uint32(len(m.List)-1))
 }
 
-func (m *Members) clone() *Members { return &Members{slices.Clone(m.List), m.indexes.Clone(), m.Roles} }
+func (m *Members) clone() *Members {
+	return &Members{slices.Clone(m.List), m.indexes.Clone(), m.Roles, m.Oversight}
+}
 
 // Authorise decides whether an instruction's signers may speak for it. An instruction that fails gets no outcome, and
 // leaves its ref unused. Otherwise the holder of a replaced key, or anyone who stripped an operator's signature in

@@ -19,6 +19,12 @@ func (r *Register) View(member, version uint64, now int64, openTerms func(instru
 	return View{member, version, rights, openTerms}, err
 }
 
+// Of returns a supervisor's view, which shows all, turned on another member.
+func (v View) Of(member uint64) View {
+	v.member = member
+	return v
+}
+
 // ShowsAll reports whether the key may read all that its member may.
 func (v View) ShowsAll() bool { return v.rights != nil && v.rights.HasAllAccounts() }
 

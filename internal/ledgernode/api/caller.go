@@ -15,8 +15,18 @@ import (
 
 // caller returns the token that the call carries, if it is good.
 func (s *Server) caller(ctx context.Context) (access.Token, error) {
+	token, err := s.reader(ctx)
+	if err == nil && token.Subject != nil {
+		return token, invalid(access.SubjectHeader, "has no place in this call")
+	}
+	return token, err
+}
+
+// reader is caller for a call by which a supervisor may read another member: see Token.Whose.
+func (s *Server) reader(ctx context.Context) (access.Token, error) {
 	var scheme, text string
-	if call, overHTTP := connect.CallInfoForHandlerContext(ctx); overHTTP {
+	call, overHTTP := connect.CallInfoForHandlerContext(ctx)
+	if overHTTP {
 		scheme, text, _ = strings.Cut(call.RequestHeader().Get("Authorization"), " ")
 	}
 	if !strings.EqualFold(scheme, "Bearer") {
@@ -25,6 +35,9 @@ func (s *Server) caller(ctx context.Context) (access.Token, error) {
 	token, err := access.ParseToken(strings.TrimLeft(text, " "))
 	if err != nil {
 		return token, unauthenticated(err)
+	}
+	if token.Subject, err = subjectOf(call); err != nil {
+		return token, err
 	}
 	if err = s.authorise(token); err == nil {
 		connectionOf(ctx).prove(token.Member)
@@ -54,12 +67,23 @@ func (s *Server) checkToken(token access.Token) error {
 		ended, _ := errors.AsType[*instruction.FieldError](err)
 		return unauthenticated(fmt.Errorf("this was member %d's, but is not its current key: %s", token.Member, ended.Problem))
 	}
+	if token.Subject != nil {
+		return s.checkSupervisor(token)
+	}
 	return nil
 }
 
 // viewOf returns what the key of a token that has been checked may read at this moment. With an error, that is nothing.
 func (s *Server) viewOf(token access.Token) (ledger.View, error) {
-	return s.backend.Ledger.Membership().View(token.Member, token.KeyVersion, s.backend.Now().UnixMilli())
+	members, now := s.backend.Ledger.Membership(), s.backend.Now().UnixMilli()
+	view, err := members.View(token.Member, token.KeyVersion, now)
+	switch {
+	case token.Subject == nil || err != nil:
+		return view, err
+	case view.ShowsAll() && members.Supervises(token.Member, now):
+		return view.Of(*token.Subject), nil
+	}
+	return ledger.View{}, nil
 }
 
 // authoriseForAll is authorise for an answer whose proof covers all of a member's accounts, and so can't leave any out.

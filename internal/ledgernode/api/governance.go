@@ -41,6 +41,9 @@ func (s *Server) GetGovernance(ctx context.Context, _ *v1.GetGovernanceRequest) 
 			response.ChangeInWords = inWords(now.Change.Amendments, now.Epoch)
 		}
 	}
+	for _, supervisor := range now.Supervisors {
+		response.Supervisors = append(response.Supervisors, &v1.Supervisor{Member: supervisor.Member, NoticeUntilMs: supervisor.NoticeUntil})
+	}
 	for _, notice := range now.Notices {
 		response.Notices = append(response.Notices, &v1.KeyNotice{
 			Member: notice.Member, Key: hex.EncodeToString(notice.Key[:]), Version: notice.Version, UntilMs: notice.Until,

@@ -25,7 +25,7 @@ const booksPerPage = 1 << 20
 
 // Feed implements the schema.
 func (s *Server) Feed(ctx context.Context, request *v1.FeedRequest, stream *connect.ServerStream[v1.FeedResponse]) error {
-	token, err := s.caller(ctx)
+	token, err := s.reader(ctx)
 	if err != nil {
 		return err
 	}
@@ -70,12 +70,12 @@ func (s *Server) Feed(ctx context.Context, request *v1.FeedRequest, stream *conn
 }
 
 func (s *Server) feedPage(ctx context.Context, queue *memberQueue, token access.Token, from history.Cursor, detail history.Detail, last uint64) (_ *v1.FeedResponse, atHead bool, _ error) {
-	release, err := queue.orOlder(s.backend.Ledger.IsFeedInBucket(token.Member, from)).take(ctx, token.Member)
+	release, err := queue.orOlder(s.backend.Ledger.IsFeedInBucket(token.Whose(), from)).take(ctx, token.Member)
 	if err != nil {
 		return nil, false, err
 	}
 	defer release()
-	page, final, err := s.backend.Ledger.FeedTo(token.Member, from, detail, last)
+	page, final, err := s.backend.Ledger.FeedTo(token.Whose(), from, detail, last)
 	if err := cmp.Or(s.authorise(token), s.checkNotHalted(), historyError(err)); err != nil { // The key may have been replaced by now.
 		return nil, false, err
 	}
@@ -143,7 +143,7 @@ func historyError(err error) error {
 
 // GetBooks implements the schema.
 func (s *Server) GetBooks(ctx context.Context, request *v1.GetBooksRequest) (*v1.GetBooksResponse, error) {
-	token, err := s.caller(ctx)
+	token, err := s.reader(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -157,7 +157,7 @@ func (s *Server) GetBooks(ctx context.Context, request *v1.GetBooksRequest) (*v1
 		return nil, err
 	}
 	defer release()
-	page, err := s.backend.Ledger.Books(token.Member, maxHeight, before, request.Offset, booksPerPage)
+	page, err := s.backend.Ledger.Books(token.Whose(), maxHeight, before, request.Offset, booksPerPage)
 	if err := cmp.Or(s.authoriseForAll(token), s.checkNotHalted(), historyError(err), hold(ctx, len(page.Contents))); err != nil {
 		return nil, err
 	}

@@ -22,7 +22,7 @@ func listFor[Page proto.Message](ctx context.Context, s *Server, list func(membe
 }
 
 func listIn[Page proto.Message](ctx context.Context, s *Server, queue *memberQueue, list func(member uint64, view ledger.View) (Page, error)) (page Page, err error) {
-	token, err := s.caller(ctx)
+	token, err := s.reader(ctx)
 	if err != nil {
 		return page, err
 	}
@@ -32,13 +32,13 @@ func listIn[Page proto.Message](ctx context.Context, s *Server, queue *memberQue
 	}
 	defer release()
 	view, _ := s.viewOf(token)
-	page, err = list(token.Member, view)
+	page, err = list(token.Whose(), view)
 	switch {
 	case ctx.Err() != nil:
 		return page, ctx.Err()
 	case errors.Is(err, ledger.ErrListingExpired):
 		return page, connect.NewError(connect.CodeAborted, err)
-	case errors.Is(err, errOtherAccounts):
+	case errors.Is(err, errOtherAccounts), errors.Is(err, errNoHolders):
 		return page, connect.NewError(connect.CodePermissionDenied, err)
 	case err != nil:
 		return page, invalid("page_token", "%v", err)
@@ -51,7 +51,9 @@ func listIn[Page proto.Message](ctx context.Context, s *Server, queue *memberQue
 
 // ListPositions implements the schema.
 func (s *Server) ListPositions(ctx context.Context, request *v1.ListPositionsRequest) (*v1.ListPositionsResponse, error) {
-	if request.Pledged {
+	if request.HoldersOf != "" {
+		return s.listHolders(ctx, request)
+	} else if request.Pledged {
 		return s.listPledged(ctx, request)
 	}
 	return listFor(ctx, s, func(member uint64, view ledger.View) (*v1.ListPositionsResponse, error) {
@@ -82,13 +84,17 @@ func (s *Server) listPledged(ctx context.Context, request *v1.ListPositionsReque
 			return nil, errOtherAccounts
 		}
 		page, err := s.backend.Ledger.ListPledged(ledger.Listing{Member: member, Token: request.PageToken, Limit: positionsPerPage})
-		response := &v1.ListPositionsResponse{Stage: v1.Stage_STAGE_FINAL, Height: page.Height, NextPageToken: page.Next}
-		for i := range page.Items {
-			held := &page.Items[i]
-			response.Positions = append(response.Positions, &v1.Position{Owner: &held.Account.Member, Account: held.Account.ID, Asset: held.Asset, Quantity: held.Quantity})
-		}
-		return response, err
+		return withOwners(page), err
 	})
+}
+
+func withOwners(page ledger.Page[ledger.Holding]) *v1.ListPositionsResponse {
+	response := &v1.ListPositionsResponse{Stage: v1.Stage_STAGE_FINAL, Height: page.Height, NextPageToken: page.Next}
+	for i := range page.Items {
+		held := &page.Items[i]
+		response.Positions = append(response.Positions, &v1.Position{Owner: &held.Account.Member, Account: held.Account.ID, Asset: held.Asset, Quantity: held.Quantity})
+	}
+	return response
 }
 
 // ListEvidence implements the schema.

@@ -7,7 +7,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
@@ -80,13 +79,17 @@ func (s *Server) ListMembers(ctx context.Context, request *v1.ListMembersRequest
 				page.NextSkip = request.Skip + membersPerPage
 				break
 			}
-			page.Members = append(page.Members, &v1.Member{Member: m.ID, Name: cmp.Or(name, founders[m.ID]), Bic: m.BIC, Suspended: m.Suspended, Roles: rolesOf(m.ID, final.Roles())})
+			page.Members = append(page.Members, &v1.Member{Member: m.ID, Name: cmp.Or(name, founders[m.ID]), Bic: m.BIC, Suspended: m.Suspended, Roles: s.rolesOf(m.ID, final)})
 		}
 		return page
 	})
 }
 
-func rolesOf(member uint64, all genesis.Roles) (roles []string) {
+func (s *Server) rolesOf(member uint64, final *ledger.Membership) (roles []string) {
+	all := final.Roles()
+	if final.Supervises(member, s.backend.Now().UnixMilli()) {
+		roles = append(roles, instruction.Supervisor.String())
+	}
 	for _, role := range []struct {
 		name    string
 		holders []uint64

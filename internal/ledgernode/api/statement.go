@@ -19,13 +19,16 @@ const provenPositionsPerPage = 16384
 
 // GetStatement implements the schema.
 func (s *Server) GetStatement(ctx context.Context, request *v1.GetStatementRequest) (*v1.GetStatementResponse, error) {
-	// This call reads a checkpoint's file, so it waits in the same queue as the listings.
-	token, release, err := s.callerInTurn(ctx)
+	token, err := s.reader(ctx)
+	if err != nil {
+		return nil, err
+	}
+	release, err := s.listing.take(ctx, token.Member) // This call reads a checkpoint's file.
 	if err != nil {
 		return nil, err
 	}
 	defer release()
-	response, err := s.statementPage(token.Member, request)
+	response, err := s.statementPage(token.Whose(), request)
 	switch {
 	case errors.Is(err, store.ErrNotFound):
 		err = connect.NewError(connect.CodeNotFound, fmt.Errorf("%w; start again, or ask another node", err))

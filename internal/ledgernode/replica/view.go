@@ -141,6 +141,11 @@ func (r *Replica) CashAccountOf(account instruction.Account) string {
 	return r.view.Load().ledger.CashAccountOf(account)
 }
 
+// ListHolders lists how much of an asset each member holds.
+func (r *Replica) ListHolders(listing ledger.Listing, asset string) (ledger.Page[ledger.Holding], error) {
+	return r.view.Load().ledger.ListHolders(listing, asset)
+}
+
 // ListPledged lists what is pledged to a member.
 func (r *Replica) ListPledged(listing ledger.Listing) (ledger.Page[ledger.Holding], error) {
 	return r.view.Load().ledger.ListPledged(listing)

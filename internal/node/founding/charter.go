@@ -63,10 +63,10 @@ func readValidators(path string) ([]genesis.Validator, error) {
 }
 
 // readMembers reads a file with the columns member,name,public_key,roles, and perhaps weight and bic.
-// The roles, if any, are among issuer, cash_agent and operator, between spaces.
+// The roles, if any, are among issuer, cash_agent, operator and supervisor, between spaces.
 func readMembers(path string) ([]genesis.Member, genesis.Roles, error) {
 	var roles genesis.Roles
-	holders := map[string]*[]uint64{"issuer": &roles.Issuers, "cash_agent": &roles.CashAgents, "operator": &roles.Operators}
+	holders := map[string]*[]uint64{"issuer": &roles.Issuers, "cash_agent": &roles.CashAgents, "operator": &roles.Operators, "supervisor": &roles.Supervisors}
 	members, err := csvfile.CollectFile(path, []string{"member", "name", "public_key", "roles", "weight?", "bic?", csvfile.NoOthers}, func(row *csvfile.Row) genesis.Member {
 		member := genesis.Member{ID: row.Uint("member"), Name: readName(row), BIC: instruction.FullBIC(row.Trimmed("bic"))}
 		splitKey(row, "member", member.Key[:])
@@ -80,7 +80,7 @@ func readMembers(path string) ([]genesis.Member, genesis.Roles, error) {
 			if list, known := holders[role]; known {
 				*list = append(*list, member.ID)
 			} else {
-				row.Fail("roles", "must be among issuer, cash_agent and operator")
+				row.Fail("roles", "must be among issuer, cash_agent, operator and supervisor")
 			}
 		}
 		return member

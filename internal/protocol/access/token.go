@@ -30,8 +30,21 @@ type Token struct {
 	Validator  stake.Index
 	// Expiry is in Unix milliseconds.
 	Expiry uint64
+	// Subject is not in the token's text. It is the member that a supervisor's call names in SubjectHeader, or nil.
+	Subject *uint64
 
 	signature [ed25519.SignatureSize]byte
+}
+
+// SubjectHeader names the member that a supervisor reads.
+const SubjectHeader = "Tidewater-Member"
+
+// Whose returns the member whose affairs the call reads.
+func (t Token) Whose() uint64 {
+	if t.Subject != nil {
+		return *t.Subject
+	}
+	return t.Member
 }
 
 // NewToken returns the text of a token.

@@ -88,6 +88,7 @@ type GetGovernanceResponse struct {
 	LastTableSerial     uint64            `protobuf:"varint,9,opt,name=last_table_serial,json=lastTableSerial,proto3" json:"last_table_serial,omitempty"`
 	LastUpgradeSerial   uint64            `protobuf:"varint,10,opt,name=last_upgrade_serial,json=lastUpgradeSerial,proto3" json:"last_upgrade_serial,omitempty"`
 	LastRotationSerials map[uint32]uint64 `protobuf:"bytes,11,rep,name=last_rotation_serials,json=lastRotationSerials,proto3" json:"last_rotation_serials,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Supervisors         []*Supervisor     `protobuf:"bytes,20,rep,name=supervisors,proto3" json:"supervisors,omitempty"`
 	// What the change and the waiting amendments would do, in a sentence for each thing.
 	ChangeInWords  []string `protobuf:"bytes,16,rep,name=change_in_words,json=changeInWords,proto3" json:"change_in_words,omitempty"`
 	WaitingInWords []string `protobuf:"bytes,17,rep,name=waiting_in_words,json=waitingInWords,proto3" json:"waiting_in_words,omitempty"`
@@ -204,6 +205,13 @@ func (x *GetGovernanceResponse) GetLastRotationSerials() map[uint32]uint64 {
 	return nil
 }
 
+func (x *GetGovernanceResponse) GetSupervisors() []*Supervisor {
+	if x != nil {
+		return x.Supervisors
+	}
+	return nil
+}
+
 func (x *GetGovernanceResponse) GetChangeInWords() []string {
 	if x != nil {
 		return x.ChangeInWords
@@ -225,6 +233,60 @@ func (x *GetGovernanceResponse) GetFinalTimeMs() int64 {
 	return 0
 }
 
+// Supervisor is a member that may read every member's books, by naming it in the header Tidewater-Member.
+type Supervisor struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Member uint64                 `protobuf:"varint,1,opt,name=member,proto3" json:"member,omitempty"`
+	// It has its powers after this block time, in Unix milliseconds. 0 for one that the genesis file names.
+	NoticeUntilMs int64 `protobuf:"varint,2,opt,name=notice_until_ms,json=noticeUntilMs,proto3" json:"notice_until_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Supervisor) Reset() {
+	*x = Supervisor{}
+	mi := &file_tidewater_v1_governance_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Supervisor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Supervisor) ProtoMessage() {}
+
+func (x *Supervisor) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_governance_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Supervisor.ProtoReflect.Descriptor instead.
+func (*Supervisor) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_governance_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Supervisor) GetMember() uint64 {
+	if x != nil {
+		return x.Member
+	}
+	return 0
+}
+
+func (x *Supervisor) GetNoticeUntilMs() int64 {
+	if x != nil {
+		return x.NoticeUntilMs
+	}
+	return 0
+}
+
 // KeyNotice says that the operators mean to give a member a new key.
 type KeyNotice struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -240,7 +302,7 @@ type KeyNotice struct {
 
 func (x *KeyNotice) Reset() {
 	*x = KeyNotice{}
-	mi := &file_tidewater_v1_governance_proto_msgTypes[2]
+	mi := &file_tidewater_v1_governance_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -252,7 +314,7 @@ func (x *KeyNotice) String() string {
 func (*KeyNotice) ProtoMessage() {}
 
 func (x *KeyNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_governance_proto_msgTypes[2]
+	mi := &file_tidewater_v1_governance_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -265,7 +327,7 @@ func (x *KeyNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyNotice.ProtoReflect.Descriptor instead.
 func (*KeyNotice) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_governance_proto_rawDescGZIP(), []int{2}
+	return file_tidewater_v1_governance_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *KeyNotice) GetMember() uint64 {
@@ -303,7 +365,7 @@ const file_tidewater_v1_governance_proto_rawDesc = "" +
 	"\x1dtidewater/v1/governance.proto\x12\ftidewater.v1\"7\n" +
 	"\x14GetGovernanceRequest\x12\x1f\n" +
 	"\vallow_stale\x18\x0e \x01(\bR\n" +
-	"allowStale\"\x96\x05\n" +
+	"allowStale\"\xd2\x05\n" +
 	"\x15GetGovernanceResponse\x12!\n" +
 	"\ffinal_height\x18\x01 \x01(\x04R\vfinalHeight\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x16\n" +
@@ -317,13 +379,18 @@ const file_tidewater_v1_governance_proto_rawDesc = "" +
 	"\x11last_table_serial\x18\t \x01(\x04R\x0flastTableSerial\x12.\n" +
 	"\x13last_upgrade_serial\x18\n" +
 	" \x01(\x04R\x11lastUpgradeSerial\x12p\n" +
-	"\x15last_rotation_serials\x18\v \x03(\v2<.tidewater.v1.GetGovernanceResponse.LastRotationSerialsEntryR\x13lastRotationSerials\x12&\n" +
+	"\x15last_rotation_serials\x18\v \x03(\v2<.tidewater.v1.GetGovernanceResponse.LastRotationSerialsEntryR\x13lastRotationSerials\x12:\n" +
+	"\vsupervisors\x18\x14 \x03(\v2\x18.tidewater.v1.SupervisorR\vsupervisors\x12&\n" +
 	"\x0fchange_in_words\x18\x10 \x03(\tR\rchangeInWords\x12(\n" +
 	"\x10waiting_in_words\x18\x11 \x03(\tR\x0ewaitingInWords\x12\"\n" +
 	"\rfinal_time_ms\x18\x0e \x01(\x03R\vfinalTimeMs\x1aF\n" +
 	"\x18LastRotationSerialsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"j\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"L\n" +
+	"\n" +
+	"Supervisor\x12\x16\n" +
+	"\x06member\x18\x01 \x01(\x04R\x06member\x12&\n" +
+	"\x0fnotice_until_ms\x18\x02 \x01(\x03R\rnoticeUntilMs\"j\n" +
 	"\tKeyNotice\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\x04R\x06member\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
@@ -342,21 +409,23 @@ func file_tidewater_v1_governance_proto_rawDescGZIP() []byte {
 	return file_tidewater_v1_governance_proto_rawDescData
 }
 
-var file_tidewater_v1_governance_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_tidewater_v1_governance_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_tidewater_v1_governance_proto_goTypes = []any{
 	(*GetGovernanceRequest)(nil),  // 0: tidewater.v1.GetGovernanceRequest
 	(*GetGovernanceResponse)(nil), // 1: tidewater.v1.GetGovernanceResponse
-	(*KeyNotice)(nil),             // 2: tidewater.v1.KeyNotice
-	nil,                           // 3: tidewater.v1.GetGovernanceResponse.LastRotationSerialsEntry
+	(*Supervisor)(nil),            // 2: tidewater.v1.Supervisor
+	(*KeyNotice)(nil),             // 3: tidewater.v1.KeyNotice
+	nil,                           // 4: tidewater.v1.GetGovernanceResponse.LastRotationSerialsEntry
 }
 var file_tidewater_v1_governance_proto_depIdxs = []int32{
-	2, // 0: tidewater.v1.GetGovernanceResponse.notices:type_name -> tidewater.v1.KeyNotice
-	3, // 1: tidewater.v1.GetGovernanceResponse.last_rotation_serials:type_name -> tidewater.v1.GetGovernanceResponse.LastRotationSerialsEntry
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	3, // 0: tidewater.v1.GetGovernanceResponse.notices:type_name -> tidewater.v1.KeyNotice
+	4, // 1: tidewater.v1.GetGovernanceResponse.last_rotation_serials:type_name -> tidewater.v1.GetGovernanceResponse.LastRotationSerialsEntry
+	2, // 2: tidewater.v1.GetGovernanceResponse.supervisors:type_name -> tidewater.v1.Supervisor
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_tidewater_v1_governance_proto_init() }
@@ -370,7 +439,7 @@ func file_tidewater_v1_governance_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tidewater_v1_governance_proto_rawDesc), len(file_tidewater_v1_governance_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -26,6 +26,7 @@ const fileShape = (format: Format): Shape => objectOf({
   members: listOf(objectOf({ id: whole, name: text, key: text, bic: optional(text), weight: optional(whole) })),
   roles: objectOf({
     issuers: listOf(whole), cash_agents: listOf(whole), operators: listOf(whole), operator_threshold: whole, key_recovery_delay_ms: optional(whole),
+    supervisors: optional(listOf(whole)),
   }),
   settlement: optional(objectOf({
     day_ms: optional(whole), closed_at_weekends: optional(flag), holidays: optional(listOf(text)),
@@ -104,5 +105,6 @@ function chainId({ name, bic, time_ms, parameters, members, roles, settlement, o
     predecessor ? encodePredecessor(predecessor) : "",
     protocol_version === undefined ? "" : join(["tidewater/version", u32(protocol_version)]),
     approved_relays?.length ? join(["tidewater/relays", list<bigint>(approved_relays, (validator) => [u32(validator)])]) : "",
+    roles.supervisors?.length ? join(["tidewater/supervisors", ids(roles.supervisors)]) : "",
   );
 }

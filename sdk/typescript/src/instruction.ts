@@ -65,7 +65,7 @@ interface Fields {
   secret: Uint8Array;
 }
 
-const roles = ["issuer", "cash-agent"] as const;
+const roles = ["issuer", "cash-agent", "supervisor"] as const;
 
 // `signers` names the fields whose members must sign, the sender first.
 const kinds = {
@@ -286,7 +286,7 @@ const codecs: { [F in keyof Fields]: Codec<Fields[F]> } = {
   role: {
     write: (role) => u8(roles.indexOf(role) + 1),
     read: (reader) => roles[reader.u8() - 1],
-    check: (role) => check(roles.includes(role), "role must be issuer or cash-agent"),
+    check: (role) => check(roles.includes(role), "role must be issuer, cash-agent or supervisor"),
   },
   asset: { write: sized, read: (reader) => reader.text(), check: checkAsset },
   amendment: {

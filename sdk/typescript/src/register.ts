@@ -46,7 +46,7 @@ export const nameCodec: Codec<string> = {
 /** An Asset is a bond or a currency. Only a bond that has had a REGISTER has terms. */
 export interface Asset { asset: string; owner?: bigint; terms?: BondTerms; repaid: boolean }
 
-export interface Member { member: bigint; name: string; bic: string; suspended: boolean; roles: ("issuer" | "cash-agent" | "operator")[] }
+export interface Member { member: bigint; name: string; bic: string; suspended: boolean; roles: ("issuer" | "cash-agent" | "operator" | "supervisor")[] }
 
 export const parseAsset = ({ asset, owner, currency, maturity, minimum, multiple, faceDecimals, repaid = false }: Record<string, any>): Asset => ({
   asset, repaid, ...(owner !== undefined && { owner: BigInt(owner) }),

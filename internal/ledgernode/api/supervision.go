@@ -1,0 +1,56 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+
+	"connectrpc.com/connect"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
+	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
+)
+
+var errNoHolders = errors.New("only a supervisor, or a bond's issuer once the notice of its assignment has run, may list holders, and not with a key for some accounts")
+
+// subjectOf returns the member that a call asks to read in place of its caller, or nil.
+func subjectOf(call connect.CallInfo) (*uint64, error) {
+	text := call.RequestHeader().Get(access.SubjectHeader)
+	if text == "" {
+		return nil, nil
+	}
+	member, err := strconv.ParseUint(text, 10, 64)
+	if err != nil {
+		return nil, invalid(access.SubjectHeader, "is not a member's number")
+	}
+	return &member, nil
+}
+
+// checkSupervisor fails unless a token may read its subject.
+func (s *Server) checkSupervisor(token access.Token) error {
+	if view, _ := s.viewOf(token); !view.ShowsAll() {
+		return connect.NewError(connect.CodePermissionDenied,
+			fmt.Errorf("member %d is not a supervisor whose notice has run, or this key may read only some accounts", token.Member))
+	}
+	if _, known := s.backend.Ledger.Membership().Member(*token.Subject); !known {
+		return invalid(access.SubjectHeader, "%d is not a member", *token.Subject)
+	}
+	return nil
+}
+
+func (s *Server) listHolders(ctx context.Context, request *v1.ListPositionsRequest) (*v1.ListPositionsResponse, error) {
+	if request.Account != "" || request.Pledged || instruction.CheckAsset(request.HoldersOf) != nil {
+		return nil, invalid("holders_of", "must be an ISIN or a currency, and has no place beside account or pledged")
+	}
+	// It reads all positions, so it waits with the forecasts, and holds up no listing.
+	return listIn(ctx, s, s.forecasting, func(member uint64, view ledger.View) (*v1.ListPositionsResponse, error) {
+		if !view.ShowsAll() || !s.backend.Ledger.Membership().MaySeeHolders(member, request.HoldersOf, s.backend.Now().UnixMilli()) {
+			return nil, errNoHolders
+		}
+		page, err := s.backend.Ledger.ListHolders(ledger.Listing{Token: request.PageToken, Limit: positionsPerPage}, request.HoldersOf)
+		return withOwners(page), err
+	})
+}
