@@ -891,6 +891,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1040](bugs/bug-1040-a-late-ready-vote.md) | a change never started if a new relay's Ready vote was always late | mended |
 | [1060](bugs/bug-1060-a-listing-changed-a-request-in-use.md) | a data race in the Go client's lists | mended |
 | [1061](bugs/bug-1061-a-slow-clock-witnessed-old-blocks.md) | a slow clock let the Go client trust a retired table's block | mended |
+| [1070](bugs/bug-1070-put-off-blocks-hid-a-fork.md) | blocks that opening had put off could hide a fork | mended |
 | [1085](bugs/bug-1085-a-transfer-waited-for-tomorrows-trades.md) | a transfer waited for trades that were not due, and behind another member's | mended |
 | [1086](bugs/bug-1086-an-early-transfer-was-seen-too-late.md) | a transfer that went on before its turn could change a later trade's time or room | mended |
 | [1087](bugs/bug-1087-a-funded-trade-waited-for-a-nights-judging.md) | a funded trade waited until a hostile night had been judged | mended |

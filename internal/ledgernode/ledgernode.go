@@ -236,7 +236,7 @@ func (n *Node) openLedger(replayAll bool) (err error) {
 		settings.Opening = nil
 		n.replica, err = replica.Open(settings)
 	}
-	// Only a relay catches up, so any other node would stay below a night's blocks for good.
+	// Only a relay catches up, so any other node would stay below the blocks that were put off for good.
 	for more := !n.relay; err == nil && more && n.replica.PutOff() > 0; {
 		_, more, err = n.replica.ReplayStored()
 	}

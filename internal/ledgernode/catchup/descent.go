@@ -20,7 +20,7 @@ type descentCheck struct {
 // checkDescent starts the check, if it has not started and some peer has the child. It reports whether the ledger may skip.
 // A peer that only claims to have the child can put that off by descentPatience.
 func (s *syncSession) checkDescent(now time.Time) (maySkip bool) {
-	own, check := s.Replica.Final(), &s.descent
+	own, check := s.Replica.NewestHeld(), &s.descent
 	isHeld := own.Finality != nil && s.fetcher.claim(holdsBlock(own.Height+1))
 	if isHeld && (check.request == nil || check.request.query.height != own.Height+1) {
 		s.fetcher.withdraw(check.request)

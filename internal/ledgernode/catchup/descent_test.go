@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -51,5 +52,37 @@ func TestALedgerFromBeforeAForkThatWasResolvedTheOldWayIsKeptOnlyIfABlockFollows
 		} else if restored.Store.IsDisowned() == isProven {
 			t.Errorf("%+v: its next start does the wrong thing", each)
 		}
+	}
+}
+
+// restartedAfterAPeak gives a node more blocks after its checkpoint than it replays as it opens. Its peer is far ahead.
+func restartedAfterAPeak(t *testing.T, forked int) (c *cluster, behind *node) {
+	c = newCluster(t, 4, archive)
+	keeper, behind := c.nodes[0], c.nodes[3]
+	c.nodes[1].stop()
+	c.nodes[2].stop()
+	c.follow(10)
+	c.extend(transfers(17_000))
+	behind.forkAfter(12, forked)
+	behind.stop()
+	c.follow(70, keeper)
+	behind.open()
+	if behind.connect(); behind.height() != 10 || behind.Replica.PutOff() != uint64(12+forked) {
+		t.Fatalf("it has opened at height %d, and put off those up to %d", behind.height(), behind.Replica.PutOff())
+	}
+	return c, behind
+}
+
+func TestARelayThatReturnsAfterAPeakSkipsItsOwnBlocksToo(t *testing.T) {
+	c, behind := restartedAfterAPeak(t, 0)
+	if must.Succeed(t, c.catchUp(behind)); slices.Contains(behind.applied, 11) {
+		t.Errorf("it applied %v", behind.applied)
+	}
+}
+
+func TestALedgerHaltsThoughOnlyBlocksThatItHasPutOffAreOfAnotherChain(t *testing.T) {
+	c, forked := restartedAfterAPeak(t, 2)
+	if err := c.catchUp(forked); !errors.Is(err, chain.ErrFork) || forked.height() > 14 {
+		t.Errorf("it has gone to height %d: %v", forked.height(), err)
 	}
 }

@@ -66,7 +66,7 @@ type Verifier interface {
 // Open starts from the newest sound checkpoint, or else from the opening
 // positions, and replays the final blocks after it as far as they can be read.
 // So after damage it may come up lower than it stopped, and the node must catch
-// up before it answers. It leaves a long replay to catching up too, and a night's, since that can skip to
+// up before it answers. It leaves a long or busy replay to catching up too, and a night's, since that can skip to
 // a peer's checkpoint: the node answers nothing until Open has returned. If sound data can't be used, Open fails and deletes nothing.
 func Open(config Config) (*Replica, error) {
 	r := &Replica{store: config.Store, network: config.Network, limits: config.Limits, mistakes: config.Mistakes, beside: config.Beside, withoutOpening: config.Opening == nil}
@@ -114,18 +114,45 @@ func (r *Replica) open(opening *io.SectionReader, replayAll bool) (err error) {
 	if !replayAll && r.store.Height() > start.replayLimit(checkpoints) {
 		return nil
 	}
-	for more := true; more && err == nil; {
-		if !replayAll && r.ledger.IsInNight() {
-			r.putOff = r.store.Height()
+	for more, left := true, mostReplayedAtOpening; more && err == nil; {
+		var block PastBlock
+		if block, more, err = r.nextStored(); !more {
 			break
 		}
-		_, more, err = r.ReplayStored()
+		for _, batch := range block.Contents {
+			left -= batch.Count
+		}
+		if !replayAll && (left < 0 && len(checkpoints) > 0 || r.ledger.IsInNight()) {
+			// If that block is damaged, all are replayed as far as they can be read.
+			if r.putOff, err = r.store.Block(r.store.Height()); !isAbsent(err) {
+				return err
+			}
+			r.putOff, replayAll = chain.FinalBlock{}, true
+		}
+		_, err = r.replay([]PastBlock{block}, stored, 0)
 	}
 	return err
 }
 
-// PutOff returns the height up to which Open would have replayed, if it has stopped for a night, and otherwise 0.
-func (r *Replica) PutOff() uint64 { return r.putOff }
+// mostReplayedAtOpening is how many instructions Open replays, which takes a tenth of a second. A node that has been away skips
+// to a peer's checkpoint anyway, and at a peak it first spent seconds on its own blocks, beside its neighbours' live ones.
+const mostReplayedAtOpening = 1 << 14
+
+// PutOff returns the height up to which Open would have replayed, if it has left that to catching up, and otherwise 0.
+func (r *Replica) PutOff() uint64 {
+	if r.putOff.Finality == nil {
+		return 0
+	}
+	return r.putOff.Height
+}
+
+// NewestHeld is Final, or else the last of the blocks that Open has put off.
+func (r *Replica) NewestHeld() chain.FinalBlock {
+	if final := r.Final(); final.Height >= r.PutOff() {
+		return final
+	}
+	return r.putOff
+}
 
 // replayLimit returns the highest height that Open replays up to, given the checkpoints that were on disk. If none of them
 // had to be passed over the disk may be sound, and the node must come up where it stopped. That can be much further on,
@@ -142,18 +169,22 @@ func (b *base) replayLimit(checkpoints []uint64) uint64 {
 func (r *Replica) ReplayStored() (final chain.FinalBlock, replayed bool, err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	block, found, err := r.nextStored()
+	if found {
+		_, err = r.replay([]PastBlock{block}, stored, 0)
+	}
+	return block.Final, found, err
+}
+
+func (r *Replica) nextStored() (block PastBlock, found bool, err error) {
 	height := r.Final().Height + 1
 	if r.IsBlank() || height > r.store.Height() {
-		return final, false, nil
+		return block, false, nil
 	}
-	block, err := r.readPastBlock(height)
-	if store.IsGap(err) || errors.Is(err, store.ErrPruned) {
-		return final, false, nil
-	} else if err != nil {
-		return final, false, err
+	if block, err = r.readPastBlock(height); store.IsGap(err) || errors.Is(err, store.ErrPruned) {
+		return PastBlock{}, false, nil
 	}
-	_, err = r.replay([]PastBlock{block}, stored, 0)
-	return block.Final, true, err
+	return block, err == nil, err
 }
 
 func (r *Replica) readPastBlock(height uint64) (PastBlock, error) {

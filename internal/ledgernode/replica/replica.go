@@ -58,7 +58,7 @@ type Replica struct {
 	archive        archive
 	archived       archiveProgress
 	withoutOpening bool
-	putOff         uint64
+	putOff         chain.FinalBlock
 	calendar       genesis.Calendar
 	shelves        shelves
 	dueBooks       booksQueue
