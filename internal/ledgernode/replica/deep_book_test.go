@@ -16,6 +16,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/hugepages"
 	"github.com/tidewater-clearing/tidewater/internal/ledger"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
@@ -173,6 +174,7 @@ func (n *deepNode) play(heights int, bodies func() [][]byte) {
 
 // BenchmarkDeepBook measures one ledger node, without signatures or a network. Run it with GOGC=50 -cpu 2 -benchtime 1x.
 func BenchmarkDeepBook(b *testing.B) {
+	hugepages.BackHeap()
 	d := newDeepBook()
 	w, n := d.found(b), &deepNode{directory: b.TempDir()}
 	timed := func(name string, work func()) {

@@ -43,6 +43,8 @@ type Outcomes struct {
 	Excerpt
 	// refs is the block's Effects.Refs, or nil if the block was read back: see refsIn.
 	refs []ledger.Ref
+	// lacksCosignerRefs says that no leaf has one, which spares reading all the bodies again.
+	lacksCosignerRefs bool
 }
 
 func (e *Excerpt) newGroup(at int, leaves []ledger.Leaf) group {

@@ -170,6 +170,9 @@ func refsIn(outcomes *Outcomes) (found []ledger.Ref) {
 
 // indexedRefs returns all the refs by which a block's leaves are to be found, in the leaves' order.
 func indexedRefs(outcomes *Outcomes) []ledger.Ref {
+	if outcomes.lacksCosignerRefs {
+		return refsIn(outcomes)
+	}
 	return withCosignerRefs(outcomes, refsIn(outcomes))
 }
 

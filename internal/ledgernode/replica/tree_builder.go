@@ -32,7 +32,7 @@ type treeBuilder struct {
 
 // newTreeBuilder takes a cutter that has begun the block.
 func newTreeBuilder(seed saltSeed, cutter *histories.Cutter, beside func(func())) *treeBuilder {
-	return &treeBuilder{outcomes: &Outcomes{Excerpt: Excerpt{seed: seed}}, cutter: cutter, beside: beside}
+	return &treeBuilder{outcomes: &Outcomes{Excerpt: Excerpt{seed: seed}, lacksCosignerRefs: true}, cutter: cutter, beside: beside}
 }
 
 // follow is a ledger.Block's Emitted. It never waits for the other core, since a later call has these leaves too.
@@ -74,6 +74,7 @@ func (b *treeBuilder) extend(soFar ledger.Emission) {
 		for index := first; index < end; index++ {
 			refs = o.leafForCutter(&leaf, index, refs)
 			b.cutter.Deal(&leaf)
+			o.lacksCosignerRefs = o.lacksCosignerRefs && instruction.CosignersWithRefs(leaf.Body) == nil
 		}
 	}
 	b.dealtRefs = len(soFar.Refs) - len(refs)

@@ -34,7 +34,12 @@ func AssetName(code uint64) string { return strings.ToUpper(strconv.FormatUint(c
 
 // AppendPosition appends the next position of a list. The account is empty if it is that of the position before.
 func AppendPosition[Text string | []byte](list []byte, account Text, asset, quantity uint64) []byte {
-	return wire.AppendUvarint(binary.BigEndian.AppendUint64(wire.AppendBytes(list, account), asset), quantity)
+	if len(account) == 0 {
+		list = append(list, 0)
+	} else {
+		list = wire.AppendBytes(list, account)
+	}
+	return wire.AppendUvarint(binary.BigEndian.AppendUint64(list, asset), quantity)
 }
 
 // A Leaf says what one member held after one block.
