@@ -3,6 +3,7 @@ package ledgernode
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/custody"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
@@ -35,7 +36,7 @@ func Inspect(config Config, heights int) (held Holdings, err error) {
 		return held, err
 	}
 	defer func() { err = errors.Join(err, n.Close()) }()
-	if err := n.openLedger(true); err != nil || n.replica.IsBlank() {
+	if err := n.openLedger(true, time.Time{}); err != nil || n.replica.IsBlank() {
 		return held, err
 	}
 	succession := n.replica.Succession()

@@ -187,7 +187,7 @@ func Open(config Config, clock func() time.Time) (_ *Node, err error) {
 		return nil, err
 	}
 	storeOpened := clock()
-	if err := n.openLedger(config.Observer); err != nil {
+	if err := n.openLedger(config.Observer, storeOpened); err != nil {
 		return nil, errors.Join(err, n.Close())
 	}
 	config.Log.Info("opened the ledger", "height", n.replica.Final().Height, "store", storeOpened.Sub(began), "loading", clock().Sub(storeOpened))
@@ -208,7 +208,7 @@ func (n *Node) openStore() (err error) {
 	return n.leaveGivenUpChain()
 }
 
-func (n *Node) openLedger(replayAll bool) (err error) {
+func (n *Node) openLedger(replayAll bool, now time.Time) (err error) {
 	c := &n.config
 	if err := n.recallAlarm(); err != nil {
 		return err
@@ -216,7 +216,7 @@ func (n *Node) openLedger(replayAll bool) (err error) {
 	settings := replica.Config{
 		Beside: c.Beside, WhileLoading: c.WhileLoading,
 		Store: n.store, Network: n.network, Versions: c.Versions, Seed: n.seedFor("replica"),
-		Limits: c.Limits, NewVerifier: c.NewVerifier, Mistakes: c.Mistakes, ReplayAll: replayAll,
+		Limits: c.Limits, NewVerifier: c.NewVerifier, Mistakes: c.Mistakes, ReplayAll: replayAll, Now: now,
 	}
 	switch opening, err := c.Files.OpenToRead(c.Opening); {
 	case err == nil:

@@ -64,8 +64,14 @@ func restartedAfterAPeak(t *testing.T, forked int) (c *cluster, behind *node) {
 	c.follow(10)
 	c.extend(transfers(17_000))
 	behind.forkAfter(12, forked)
+	left := time.UnixMilli(int64(behind.Replica.Final().Time))
+	behind.returnsAt = left.Add(5 * time.Second)
+	if behind.restart(); behind.height() != uint64(12+forked) {
+		t.Fatalf("after a short absence it has opened at height %d", behind.height())
+	}
 	behind.stop()
 	c.follow(70, keeper)
+	behind.returnsAt = left.Add(time.Minute)
 	behind.open()
 	if behind.connect(); behind.height() != 10 || behind.Replica.PutOff() != uint64(12+forked) {
 		t.Fatalf("it has opened at height %d, and put off those up to %d", behind.height(), behind.Replica.PutOff())

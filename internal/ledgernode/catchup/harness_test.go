@@ -50,6 +50,7 @@ type node struct {
 	files     disk.FS
 	directory string
 	options   store.Options
+	returnsAt time.Time
 
 	// arrived stands in for the mempool.
 	arrived map[chain.Hash]*mempool.Batch
@@ -120,7 +121,7 @@ func (n *node) open() {
 	n.options.Seed = [32]byte{byte(n.index), byte(n.life)}
 	saved := must.Get(store.Open(n.files, n.directory, n.options))
 	opening := io.NewSectionReader(bytes.NewReader(c.opening), 0, int64(len(c.opening)))
-	n.serve(saved, must.Get(replica.Open(replica.Config{Store: saved, Network: c.network.Network, Opening: opening, Seed: n.options.Seed})))
+	n.serve(saved, must.Get(replica.Open(replica.Config{Store: saved, Network: c.network.Network, Opening: opening, Seed: n.options.Seed, Now: n.returnsAt})))
 }
 
 func (n *node) serve(saved *store.Store, ledger *replica.Replica) {

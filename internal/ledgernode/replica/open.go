@@ -8,6 +8,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger"
@@ -50,6 +51,8 @@ type Config struct {
 	Mistakes Mistakes
 	// ReplayAll makes Open replay every stored block, however many. It is for a node that can't skip to a checkpoint.
 	ReplayAll bool
+	// Now, unless it is zero, lets Open tell that the node has been away: see mostReplayedAtOpening.
+	Now time.Time
 	// Beside, unless it is nil, starts some work on another core. That changes how soon a block is executed, and no result.
 	Beside func(work func())
 	// WhileLoading, unless it is nil, runs the work of making a ledger from its files. Nearly all that this allocates stays.
@@ -84,13 +87,13 @@ func Open(config Config) (*Replica, error) {
 	if config.NewVerifier != nil {
 		r.verifier = config.NewVerifier(r.Key)
 	}
-	if err := r.open(config.Opening, config.ReplayAll); err != nil {
+	if err := r.open(config.Opening, config.ReplayAll, config.Now); err != nil {
 		return nil, fmt.Errorf("opening the ledger: %w", err)
 	}
 	return r, nil
 }
 
-func (r *Replica) open(opening *io.SectionReader, replayAll bool) (err error) {
+func (r *Replica) open(opening *io.SectionReader, replayAll bool, now time.Time) (err error) {
 	r.calendar, r.olderBooks = r.network.Genesis.Calendar(), lru.New[[2]uint64, histories.BooksPage](maxOlderBooksBytes)
 	if r.shelves, err = openShelves(r.store, r.network.Genesis, r.network.Origin.Height, r.readForCutter); err != nil {
 		return err
@@ -111,32 +114,36 @@ func (r *Replica) open(opening *io.SectionReader, replayAll bool) (err error) {
 	if err := r.resumeArchiving(); err != nil {
 		return err
 	}
-	if !replayAll && r.store.Height() > start.replayLimit(checkpoints) {
+	if r.store.Height() <= start.final.Height || !replayAll && r.store.Height() > start.replayLimit(checkpoints) {
 		return nil
 	}
-	for more, left := true, mostReplayedAtOpening; more && err == nil; {
-		var block PastBlock
-		if block, more, err = r.nextStored(); !more {
-			break
+	newest, err := r.store.Block(r.store.Height())
+	if err != nil && !isAbsent(err) {
+		return err
+	}
+	mayPutOff := !replayAll && err == nil
+	wasAway := len(checkpoints) > 0 && mayPutOff && now.After(time.UnixMilli(int64(newest.Time)).Add(leastAbsence))
+	for left := mostReplayedAtOpening; ; {
+		block, found, err := r.nextStored()
+		if !found {
+			return err
 		}
 		for _, batch := range block.Contents {
 			left -= batch.Count
 		}
-		if !replayAll && (left < 0 && len(checkpoints) > 0 || r.ledger.IsInNight()) {
-			// If that block is damaged, all are replayed as far as they can be read.
-			if r.putOff, err = r.store.Block(r.store.Height()); !isAbsent(err) {
-				return err
-			}
-			r.putOff, replayAll = chain.FinalBlock{}, true
+		if wasAway && left < 0 || mayPutOff && r.ledger.IsInNight() {
+			r.putOff = newest
+			return nil
 		}
-		_, err = r.replay([]PastBlock{block}, stored, 0)
+		if _, err := r.replay([]PastBlock{block}, stored, 0); err != nil {
+			return err
+		}
 	}
-	return err
 }
 
-// mostReplayedAtOpening is how many instructions Open replays, which takes a tenth of a second. A node that has been away skips
-// to a peer's checkpoint anyway, and at a peak it first spent seconds on its own blocks, beside its neighbours' live ones.
-const mostReplayedAtOpening = 1 << 14
+// A node that has been away for leastAbsence will skip to a peer's checkpoint, so it replays only as many instructions as take a
+// tenth of a second. After a peak it would spend seconds on its own blocks, beside its neighbours' live ones.
+const leastAbsence, mostReplayedAtOpening = 12 * time.Second, 1 << 14
 
 // PutOff returns the height up to which Open would have replayed, if it has left that to catching up, and otherwise 0.
 func (r *Replica) PutOff() uint64 {
