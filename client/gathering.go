@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -65,7 +66,7 @@ func (all gatherings) end(g *gathering) (items []*item) {
 }
 
 func (c *Client) gather(it *item, via route) {
-	if c.heldUp[it.sender] {
+	if c.heldUp[it.sender] > 0 {
 		via = route{}
 	}
 	at := platform{it.sender, via, it.envelope != nil}
@@ -76,7 +77,7 @@ func (c *Client) gather(it *item, via route) {
 		c.departAfter(c.gatherTime(at, g.beganAt), g)
 	}
 	g.items = append(g.items, it)
-	if size := len(g.items); size == maxSubmissionItems || size%largeEnvelope == 0 && !c.backlogged && !c.heldUp[g.sender] && c.now().Sub(g.beganAt) >= largeTime {
+	if size := len(g.items); size == maxSubmissionItems || size%largeEnvelope == 0 && !c.backlogged && c.heldUp[g.sender] == 0 && c.now().Sub(g.beganAt) >= largeTime {
 		delete(c.gatherings, at)
 		c.departAfter(0, g)
 	}
@@ -104,12 +105,12 @@ func (c *Client) lastCall() time.Duration {
 
 func (c *Client) departAfter(wait time.Duration, g *gathering) { c.after(wait, func() { c.depart(g) }) }
 
-// depart seals and sends a gathering. But while an earlier envelope of its sender's is held up, it is left to grow until it
-// is full. An envelope needs a signature of each counterparty in it, so in small ones a row costs the relays several times
+// depart seals and sends a gathering. But while an earlier envelope of its sender's is held up, it is left to grow.
+// An envelope needs a signature of each counterparty in it, so in small ones a row costs the relays several times
 // as much, just when they have no time to spare.
 func (c *Client) depart(g *gathering) {
 	c.mutex.Lock()
-	isBehindBacklog := c.heldUp[g.sender] && !g.isGivenUp(c.now())
+	isBehindBacklog := c.now().Sub(g.beganAt) < c.heldUp[g.sender] && !g.isGivenUp(c.now())
 	isStalled := c.now().Sub(g.beganAt) < c.cadence.stall(c.now()) && c.senders[g.sender] > 0
 	if c.gatherings[g.platform] == g && (isBehindBacklog || isStalled || c.awaitsItsTurn(g, c.now())) {
 		c.departAfter(reviewInterval, g)
@@ -140,18 +141,19 @@ func (c *Client) depart(g *gathering) {
 	c.deliver(answers)
 }
 
-// findHeldUp notes the senders whose instructions come faster than the network takes them: an envelope has found no room, or is
-// nearly late while blocks are slow. No outage makes one so old, and nor does an attack as a rule.
+// findHeldUp notes the senders whose instructions come faster than the network takes them. Behind an envelope that has found
+// no room, a gathering waits for as long as that takes. Behind one that is nearly late while blocks are slow, it waits for
+// about a block, so that the relays are never left without work. No outage makes one so old, and nor does an attack as a rule.
 func (c *Client) findHeldUp(now time.Time) {
-	c.heldUp = nil
+	clear(c.heldUp)
 	isSlow := c.cadence.slowness(now) > 0
 	for _, s := range c.queue {
-		isOld := s.outstanding > 0 && s.disputed == 0 && now.Sub(time.UnixMilli(s.submittedAt)) > overloadedWait
-		if isSlow && isOld || s.foundNoRoom && !s.isReplicated {
-			if c.heldUp == nil {
-				c.heldUp = map[uint64]bool{}
-			}
-			c.heldUp[s.sender] = true
+		switch {
+		case s.outstanding == 0:
+		case s.foundNoRoom && !s.isReplicated:
+			c.heldUp[s.sender] = math.MaxInt64
+		case isSlow && s.disputed == 0 && now.Sub(time.UnixMilli(s.submittedAt)) > overloadedWait:
+			c.heldUp[s.sender] = max(c.heldUp[s.sender], longestGap)
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"testing"
 	"time"
 
@@ -93,7 +94,7 @@ func TestAGatheringGrowsBehindItsOwnBacklogUntilACallerGivesUp(t *testing.T) {
 		ctx, giveUp := context.WithCancel(t.Context())
 		must.Succeed(t, c.Submit(ctx, &instruction.Instruction{Kind: instruction.Void, By: 1, Ref: "r"}, func(*receipt.Ending, error) {}, SignWith(payer)))
 		for ; len(c.gatherings) > 0; next() {
-			if c.heldUp = map[uint64]bool{test.heldUp: now.Sub(began) < test.heldFor}; now.Sub(began) >= test.givenUpAt {
+			if c.heldUp[test.heldUp] = test.heldFor; now.Sub(began) >= test.givenUpAt {
 				giveUp()
 			}
 		}
@@ -107,20 +108,20 @@ func TestASenderIsHeldUpOnlyByAnEnvelopeWithoutRoomOrOneThatSlowBlocksKeepWaitin
 	for name, test := range map[string]struct {
 		envelope     submission
 		age, decided time.Duration
-		want         bool
+		want         time.Duration
 	}{
-		"no room":                {submission{foundNoRoom: true}, 0, decisionTime, true},
-		"room at last":           {submission{foundNoRoom: true, isReplicated: true}, 0, decisionTime, false},
-		"old, in slow blocks":    {submission{}, 8 * time.Second, 3 * time.Second, true},
-		"old, in quick blocks":   {submission{}, time.Minute, decisionTime, false},
-		"young, in slow blocks":  {submission{}, 6 * time.Second, 5 * time.Second, false},
-		"disputed, in slow ones": {submission{disputed: 1}, time.Minute, 5 * time.Second, false},
+		"no room":                {submission{foundNoRoom: true}, 0, decisionTime, math.MaxInt64},
+		"room at last":           {submission{foundNoRoom: true, isReplicated: true}, 0, decisionTime, 0},
+		"old, in slow blocks":    {submission{}, 8 * time.Second, 3 * time.Second, longestGap},
+		"old, in quick blocks":   {submission{}, time.Minute, decisionTime, 0},
+		"young, in slow blocks":  {submission{}, 6 * time.Second, 5 * time.Second, 0},
+		"disputed, in slow ones": {submission{disputed: 1}, time.Minute, 5 * time.Second, 0},
 	} {
 		c, now, s := offlineClient(), time.Now(), test.envelope
 		s.outstanding, s.submittedAt = 1, now.Add(-test.age).UnixMilli()
 		c.queue, c.cadence.blocks, c.cadence.learnedAt, c.cadence.madeAt = []*submission{&s}, 2, now, now.Add(-test.decided)
 		if c.findHeldUp(now); c.heldUp[s.sender] != test.want {
-			t.Errorf("%s: held up is %t", name, !test.want)
+			t.Errorf("%s: it is held up for %v", name, c.heldUp[s.sender])
 		}
 	}
 }
@@ -196,7 +197,7 @@ func TestSmallEnvelopesWithoutRoomAreGatheredAgainOnceAndInOrder(t *testing.T) {
 	}
 	submit("d")
 	c.reviewSubmissions(now)
-	c.heldUp = nil
+	clear(c.heldUp)
 	departAll()
 	c.reviewSubmissions(now)
 	c.reviewSubmissions(now)

@@ -166,7 +166,7 @@ func (c *Client) noteMiss(s *submission, now time.Time) {
 	switch s.misses++; {
 	case s.disputed > 0: // Otherwise each liar that keeps its rejection back would cost another block.
 		s.extraCopies = poolSize
-	case !s.express && (s.misses == 1 || c.patience.isCongested(now)), c.heldUp[s.sender]: // It may have come too late to be checked.
+	case !s.express && (s.misses == 1 || c.patience.isCongested(now)), c.heldUp[s.sender] > 0: // It may have come too late to be checked.
 		s.extraCopies = 1
 	default:
 		s.extraCopies = copiesPerMiss

@@ -19,7 +19,7 @@ func offlineClient() *Client {
 	c := &Client{
 		refs: new(refChecker), slots: semaphore.NewWeighted(maxOutstanding),
 		receipts:          must.Get(receipt.LoadVerifier("../receipt/testdata/genesis.json")),
-		submissionTracker: submissionTracker{gatherings: gatherings{}, senders: senders{}, submissions: map[uint64]*submission{}, tails: tails{byKey: map[keyName]*tail{}}},
+		submissionTracker: submissionTracker{gatherings: gatherings{}, senders: senders{}, heldUp: map[uint64]time.Duration{}, submissions: map[uint64]*submission{}, tails: tails{byKey: map[keyName]*tail{}}},
 	}
 	c.table, c.cadence.interval = latestTable(c.receipts), modelInterval
 	c.network = c.table.network
