@@ -27,7 +27,7 @@ func departuresBefore(interval, gap time.Duration) (leads []int64) {
 
 // Late blocks made a client send more (bug 751).
 func TestABusyMembersEnvelopesLeaveAFewTimesForEachBlockThatReallyComes(t *testing.T) {
-	for gap, want := range map[time.Duration][]int64{250: {160}, 500: {335, 160}, 1000: {510, 160}, 2000: {1400, 700, 320, 200}, 3000: {2000, 950, 380, 200}} {
+	for gap, want := range map[time.Duration][]int64{250: {200}, 500: {375, 200}, 1000: {550, 200}, 2000: {1400, 700, 320, 200}, 3000: {2000, 950, 380, 200}} {
 		for _, interval := range []time.Duration{250, min(gap, 2000)} {
 			if got := departuresBefore(interval*time.Millisecond, gap*time.Millisecond); !slices.Equal(got, want) {
 				t.Errorf("with blocks %d ms apart and an interval of %d, they leave %v ms before one, want %v", gap, interval, got, want)

@@ -100,7 +100,7 @@ func (c *Client) lastCall() time.Duration {
 	if c.cadence.gap() > time.Second {
 		return cutTime*3/2 + min(farthest, farthestTrip)/2
 	}
-	return cutTime + min(farthest, farthestTrip)/2
+	return cutTime + min(farthest, farthestTrip)*3/4
 }
 
 func (c *Client) departAfter(wait time.Duration, g *gathering) { c.after(wait, func() { c.depart(g) }) }

@@ -2,6 +2,7 @@ package overlay
 
 import (
 	"slices"
+	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/p2p/health"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
@@ -27,6 +28,8 @@ type checkIns struct {
 
 	// heights has the height at which each relay last checked in.
 	heights map[stake.Index]uint64
+	// claimedAt is when this relay first checked in for its latest turn.
+	claimedAt time.Time
 }
 
 // skipsProposer reports whether an iteration's proposer has failed to check in, has lost its link or is banned. The
@@ -52,6 +55,9 @@ func (c *checkIns) checkIn() {
 		return
 	}
 	if chain.IsClosing(reached) || c.clock.Due(attempt.Opening.Add(-c.waits.CheckInLead())) {
+		if c.heights[c.self]+1 < reached|1 {
+			c.claimedAt = c.clock.Now
+		}
 		c.heights[c.self] = reached
 		c.broadcast(&CheckIn{reached})
 	}
@@ -84,6 +90,15 @@ func (c *checkIns) isReady(relay stake.Index, height uint64) bool {
 func (c *checkIns) firstTurn(height uint64) (deputy uint8, isReady bool) {
 	at := slices.IndexFunc(c.network().FirstProposers(height), func(relay stake.Index) bool { return c.isReady(relay, height) })
 	return uint8(max(at, 0)), at >= 0
+}
+
+// settledTurn is firstTurn, but gives this relay a deputy's turn only once a check-in that crossed its own would have
+// arrived. Two candidates would split the relays, and cost the whole timeout.
+func (c *checkIns) settledTurn(height uint64) (deputy uint8) {
+	if deputy, _ = c.firstTurn(height); deputy > 0 && c.proposer(height, 0) == c.self && !c.clock.Due(c.claimedAt.Add(c.waits.Claim())) {
+		return 0
+	}
+	return deputy
 }
 
 // isOutOfTurn reports whether a candidate is a deputy's, though a relay before it is ready.

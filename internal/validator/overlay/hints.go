@@ -18,7 +18,7 @@ func (h hints) SkipProposer(height uint64, iteration uint32) bool {
 
 func (h hints) FirstTurn(height uint64) (deputy uint8) {
 	if h.relay != nil {
-		deputy, _ = h.relay.checkIns.firstTurn(height)
+		deputy = h.relay.checkIns.settledTurn(height)
 	}
 	return deputy
 }

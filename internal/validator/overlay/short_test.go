@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
@@ -84,6 +85,23 @@ func TestADeputyProposesInIterationZeroForAnAbsentProposer(t *testing.T) {
 		if named := c.ProposerOf(c.validators[deputy].router.core.Block(c.blockNamed(fmt.Sprint(height, ".0")).Hash())); named != deputy {
 			t.Errorf("its block names %d", named)
 		}
+	}
+}
+
+// Once the last closing block is certified, every deputy checks in at once, and their check-ins cross.
+func TestADeputyWaitsForAnyCheckInThatHasCrossedItsOwn(t *testing.T) {
+	c := newCluster(t, shortBlocks, func(file *genesis.File) { file.Parameters.BlockInterval = 100 })
+	height, proposer, deputy := c.heightWithDeputy()
+	c.mustPlay("begin", fmt.Sprintf("await all attested %d.* within=30s\nstop %s", height-3, nameOf(proposer)))
+	var claimedAt time.Time
+	c.onPost = func(p packet) {
+		if checkIn, is := p.message.(*CheckIn); is && p.from == deputy && checkIn.Height == height-1 {
+			claimedAt = c.now
+		}
+	}
+	c.mustPlay("then", fmt.Sprintf("await %s signs propose %d.0", nameOf(deputy), height))
+	if waited := c.now.Sub(claimedAt); waited != 240*time.Millisecond {
+		t.Errorf("it proposed %v after checking in", waited)
 	}
 }
 

@@ -86,6 +86,9 @@ func (t *Table) FirstAnswer() time.Duration { return t.patience * 3 / 2 }
 // CheckInLead (200 ms) is how long before the opening a proposer checks in: one trip and some slack.
 func (t *Table) CheckInLead() time.Duration { return t.timeout / 3 }
 
+// Claim (240 ms) is how long after checking in a deputy may propose: a round trip, and the time to write to every relay.
+func (t *Table) Claim() time.Duration { return t.timeout * 2 / 5 }
+
 // Roll (400 ms) is how long after a quorum the late votes have, before the roll is reported.
 func (t *Table) Roll() time.Duration { return t.patience * 2 / 3 }
 
