@@ -522,7 +522,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [726](bugs/bug-726-hopeless-seniors-refused-a-top-trade.md) | two hopeless older trades had a top trade refused | mended |
 | [704](bugs/bug-704-old-trades-halved-a-night.md) | many failed trades halved what the next night settled | mended |
 | [666](bugs/bug-666-a-night-takes-over-ten-seconds.md) | a night's trades end after more than 10 s | **open** |
-| [659](bugs/bug-659-no-quota-bounds-claims.md) | no quota bounds market claims | mended |
+| [659](bugs/bug-659-no-quota-bounds-claims.md) | no quota bounds market claims | mended, but for a limit |
 | [658](bugs/bug-658-many-repos-had-coupons-refused.md) | a holder's repos had an issuer's coupons refused | mended |
 | [617](bugs/bug-617-modify-ended-a-matched-trade.md) | one side ended a matched trade by changing it during a suspension | mended |
 | [599](bugs/bug-599-repos-took-spare-room-all-day.md) | repos took spare room at any time of day | mended |
@@ -673,7 +673,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [522](bugs/bug-522-loosened-tests.md) | tests were loosened | **open** |
 | [523](bugs/bug-523-judges-excuse-too-much.md) | the judges excuse too much | **open** |
 | [524](bugs/bug-524-documents-contradict.md) | the documents contradict each other | **open** |
-| [525](bugs/bug-525-pause-with-a-deep-book.md) | the chain paused with a deep book | **open** |
+| [525](bugs/bug-525-pause-with-a-deep-book.md) | the chain paused with a deep book | gone with the flat records |
 | [532](bugs/bug-532-cut-off-ledger-node-stays-active.md) | a standby never replaced a ledger node that was cut off from its peers | mended |
 | [535](bugs/bug-535-same-addresses-use-up-rotations.md) | `rotate-keys --keep-keys`, run again, used up rotations | mended |
 | [538](bugs/bug-538-a-message-of-many-requests-is-never-answered.md) | a message of many requests is never answered | mended |
@@ -895,6 +895,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1085](bugs/bug-1085-a-transfer-waited-for-tomorrows-trades.md) | a transfer waited for trades that were not due, and behind another member's | mended |
 | [1086](bugs/bug-1086-an-early-transfer-was-seen-too-late.md) | a transfer that went on before its turn could change a later trade's time or room | mended |
 | [1087](bugs/bug-1087-a-funded-trade-waited-for-a-nights-judging.md) | a funded trade waited until a hostile night had been judged | mended |
+| [1088](bugs/bug-1088-releases-had-a-gridlock-netted-again.md) | holds and releases had a gridlock netted again in every cycle | mended |
 | [1115](bugs/bug-1115-part-of-an-envelope-had-no-sending-time.md) | the Go client lost all its links over part of an envelope | mended |
 | [1116](bugs/bug-1116-bans-before-the-first-block.md) | a client that had banned every relay before its first block gave no warning | mended |
 | [1185](bugs/bug-1185-every-batcher-censors.md) | rows were late while every batcher censored | mended, but for what 298 to 300 list |

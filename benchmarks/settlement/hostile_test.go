@@ -36,11 +36,13 @@ const (
 	repos load = "repos"
 	// holds: a gridlock of which each block holds and releases as many trades as it has room for.
 	holds load = "holds"
+	// heldGroups: the same for groups.
+	heldGroups load = "held-groups"
 	// sides: unmatched ones, which all lapse at once.
 	sides load = "sides"
 )
 
-var loads = []load{flips, parts, gridlock, stream, lastCalls, easy, groups, followers, repos, holds, sides}
+var loads = []load{flips, parts, gridlock, stream, lastCalls, easy, groups, followers, repos, holds, heldGroups, sides}
 
 // hostileAccounts is how many accounts each hostile member has. The first three are for flips and parts. A block
 // has room for fullBlock trades.
@@ -111,7 +113,7 @@ func (h *hostile) twist(in instruction.Instruction) instruction.Instruction {
 			s.Due -= h.Int64N(interval)
 		}
 		s.GiveUp = s.Due
-	case h.load == groups && (h.drawn-1)/h.members%instruction.MaxGroup > 0:
+	case (h.load == groups || h.load == heldGroups) && (h.drawn-1)/h.members%instruction.MaxGroup > 0:
 		s.With = hostileRef(before)
 	case h.load == followers && before > 0:
 		s.After = hostileRef(before)
@@ -128,7 +130,7 @@ func (h *hostile) feed(block int, due int64, room int) (instructions []instructi
 	if h.load == stream || h.load == lastCalls || h.load == easy {
 		return h.draw(min(room, fullBlock), due)
 	}
-	for i := 0; h.load == holds && i < min(h.drawn, fullBlock/2); i++ {
+	for i := 0; (h.load == holds || h.load == heldGroups) && i < min(h.drawn, fullBlock/2); i++ {
 		target := 1 + (block*fullBlock/2+i)%h.drawn
 		for _, kind := range []instruction.Kind{instruction.Hold, instruction.Release} {
 			instructions = append(instructions, instruction.Instruction{Kind: kind, Ref: fmt.Sprint("R", block*fullBlock+len(instructions)), By: uint64(target % h.members), Target: hostileRef(target)})

@@ -48,9 +48,6 @@ func TestFirstReceiptsAreOnTimeAsADeepBookFills(t *testing.T) {
 
 func TestTheChainDoesNotPauseAsADeepBookFills(t *testing.T) {
 	scale := deepBookScale(t)
-	if openbug.MayFail(t, 525, "the chain paused") {
-		return
-	}
 	if summary, _ := playDeepBook(t, scale); summary.Chain.LongestGap >= 10_000 {
 		t.Errorf("the chain paused for %v", summary.Chain.LongestGap)
 	}

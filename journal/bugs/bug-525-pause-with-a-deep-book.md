@@ -8,4 +8,6 @@ No fix has been tried. In the simulator, 18 relays on four cores with the checkp
 
 **A like pause** came in [the run that reproduced bug 300](bug-300-late-in-the-deep-books-audit.md), with 20 million positions and four ledger nodes on four cores. Its longest gap between final heights was 13.6 s. But its slow heights were 129 to 157, on full cores, and it passed height 11 with no such pause. So it doesn't bear out the first checkpoint, and may have another cause.
 
-**Test.** `TestTheChainDoesNotPauseAsADeepBookFills` is expected to fail. It runs only with `DEEP_BOOK_SCALE` set, and has not itself been run at full scale.
+**Gone.** We played that second run again at `e018375b`: the same seed, four ledger nodes, and four cores of a machine that was full half of the time. Its longest gap was 4.6 s and its worst wait 3.9 s, where they had been 13.6 and 28 s. We credit [the flat records](../flat-trades.md), which took the garbage collector's work away, but did not bisect. It is one run, and we have not repeated the first, with 36 ledger nodes.
+
+**Test.** `TestTheChainDoesNotPauseAsADeepBookFills` plays that, if `DEEP_BOOK_SCALE` is set.

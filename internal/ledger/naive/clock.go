@@ -354,9 +354,10 @@ func (n *Ledger) tellWhatItLacks(t *trade) {
 	}
 }
 
-func (n *Ledger) miss(t *trade) {
+func (n *Ledger) miss(t *trade) { n.chargeMiss(t, t.lacks().account.Member) }
+
+func (n *Ledger) chargeMiss(t *trade, member uint64) {
 	const free, longestRest = 3, 16
-	member := t.lacks().account.Member
 	switch t.misses++; {
 	case t.misses <= free:
 	case n.missed[member] < n.limits.Misses:

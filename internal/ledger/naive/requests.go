@@ -61,7 +61,7 @@ func (n *Ledger) request(in instruction.Instruction) instruction.Outcome {
 	}
 	if t.inherited &^= sides; held != t.progress.Held {
 		t.progress.Held = held
-		outcome, moved := n.advance(t, true)
+		outcome, moved := n.advanceOnRequest(t)
 		n.report(t, outcome, moved)
 	}
 	if n.hasLimits(signersOf(in)[0]) {
@@ -95,7 +95,7 @@ func (n *Ledger) modify(t *trade, in instruction.Instruction, sides instruction.
 	}
 	if before != (setting{t.ownPriority(), t.allowsParts()}) {
 		t.unit = n.bonds[t.transfer().ISIN].BondTerms
-		if outcome, moved := n.advance(t, true); outcome != step {
+		if outcome, moved := n.advanceOnRequest(t); outcome != step {
 			n.report(t, outcome, moved)
 		}
 	}
@@ -209,4 +209,16 @@ func (n *Ledger) catchUp(t *trade) bool {
 		return false
 	}
 	return true
+}
+
+func (n *Ledger) advanceOnRequest(t *trade) (instruction.Outcome, instruction.Movement) {
+	outcome, moved := n.advance(t, true)
+	switch {
+	case n.protocol < 4:
+	case outcome == instruction.AwaitingSecurities, outcome == instruction.AwaitingCash:
+		n.miss(t)
+	case outcome == instruction.AwaitingLink:
+		n.chargeMiss(t, t.terms().Sender())
+	}
+	return outcome, moved
 }

@@ -57,6 +57,7 @@ func (x *Run) modify(p *state.Prepared, lot state.Lot) instruction.Outcome {
 		return instruction.Settled
 	}
 	t.keepTo(lot)
-	x.advanceAgain(old, t)
+	outcome, progress := x.advanceOnRequest(t)
+	x.reportIfNew(old, t, outcome, progress)
 	return instruction.Settled
 }

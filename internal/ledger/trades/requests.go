@@ -54,7 +54,7 @@ func (x *Run) setHeld(p *state.Prepared) instruction.Outcome {
 	hasLimits := x.rest.HasLimits(signer.Member, signer.KeyVersion)
 	t.noteRelease(released, hasLimits && x.Protocol >= 3)
 	if wasInherited := t.disinherit(sides); t.held != old.held {
-		outcome, progress := x.advance(t)
+		outcome, progress := x.advanceOnRequest(t)
 		x.report(old, t, outcome, progress)
 	} else if marked != old.extra().marks || wasInherited {
 		x.replace(old, t)
@@ -66,6 +66,20 @@ func (x *Run) setHeld(p *state.Prepared) instruction.Outcome {
 		x.releaseHeirs(old, released)
 	}
 	return instruction.Settled
+}
+
+// advanceOnRequest is advance, but it is a miss if the trade is left short, or to its links. Each makes it fresh, so ten members could otherwise
+// have all their trades netted again in every cycle, and the clock would fall ever further behind.
+func (x *Run) advanceOnRequest(t *trade) (instruction.Outcome, instruction.Progress) {
+	outcome, progress := x.advance(t)
+	switch {
+	case x.Protocol < 4:
+	case outcome == instruction.AwaitingSecurities, outcome == instruction.AwaitingCash:
+		x.countMiss(t)
+	case outcome == instruction.AwaitingLink:
+		x.chargeMiss(t, t.sides[0].Sender)
+	}
+	return outcome, progress
 }
 
 // cancel ends a trade once every side that agreed to it has asked. If both sides must ask, the first side's Cancel

@@ -156,12 +156,14 @@ const (
 
 // countMiss has a trade rest outside its queue, once it and the member that is short have used up their misses.
 // Otherwise two transfers could have all of a member's trades tried in every block, by bringing them one leg at a time.
-func (x *Run) countMiss(t *trade) {
+func (x *Run) countMiss(t *trade) { x.chargeMiss(t, t.lacks().Member) }
+
+func (x *Run) chargeMiss(t *trade, member uint32) {
 	if t.misses < freeMisses {
 		t.misses++
 		return
 	}
-	share := x.register.ownShare(t.lacks().Member)
+	share := x.register.ownShare(member)
 	if share.misses++; share.misses > x.Limits.Misses {
 		last := t.lapse
 		if t.cutOff != 0 && x.Protocol >= 3 {
