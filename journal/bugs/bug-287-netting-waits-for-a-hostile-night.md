@@ -10,4 +10,6 @@ We tried taking away the surcharge on trades in spare room, so that a block gets
 
 Version 4 now [decides knots apart](../a-shorter-decision.md#knots), so a circle that falls due with the gridlock is booked first. One that falls due later still waits for the whole moment. Of the 54 s that the budget counts for a gridlock of a million, the decision is 17, and the drain that follows 29.
 
+[A wider meaning of funded](../hostile-nights.md#a-strangers-circle-designed-and-not-built) would let chains and circles overtake. One member's gridlock now makes the circle 94 s late.
+
 **Test.** `TestOneHostileMemberAtMidnightDelaysAStrangersCircleByAtMostFourSeconds`, with a sixteenth of the room. `BenchmarkHostile/one-at-midnight` has all of it.

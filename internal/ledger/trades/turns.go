@@ -29,6 +29,9 @@ type turn struct {
 	isAside bool
 }
 
+// plainTurn is the extras of all plain transfers that wait, of which a block may have half a million.
+var plainTurn = &extras{turn: &turn{isAside: true}}
+
 func namesOf(in *instruction.Instruction) (names [2]instruction.RefKey) {
 	if isRequest(in.Kind) {
 		return [2]instruction.RefKey{instruction.KeyOfRef(in.TargetName())}
@@ -170,8 +173,13 @@ func (x *Run) enterLater(p *state.Prepared, t *trade, lot state.Lot) instruction
 }
 
 func (x *Run) awaitTurn(p *state.Prepared, t *trade, lot state.Lot) instruction.Outcome {
-	own := t.ownExtras()
-	own.lot, own.turn = lot, &turn{namesOf(&p.Instruction), x.takenLinks(p), x.matchFor(&p.Instruction, t) != nil || x.queues.awaited.hasOtherSideOf(t), x.hasRoomAside(t)}
+	noted := turn{namesOf(&p.Instruction), x.takenLinks(p), x.matchFor(&p.Instruction, t) != nil || x.queues.awaited.hasOtherSideOf(t), x.hasRoomAside(t)}
+	if t.extras == nil && lot == (state.Lot{}) && noted == *plainTurn.turn {
+		t.extras = plainTurn
+	} else {
+		own := t.ownExtras()
+		own.lot, own.turn = lot, new(noted)
+	}
 	if t.step, t.deferredTo = instruction.AwaitingTurn, x.Now; x.Protocol >= 3 {
 		x.setCashAccounts(t) // So later instructions see which positions it contests.
 	}
