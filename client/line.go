@@ -26,6 +26,9 @@ const redialsAtOnce = 3 * poolSize / 2
 // slow, and to call ever more stand-ins would only starve it further.
 const maxHandshakes = 3 * poolSize
 
+// servedHandshakes bounds those that have failed before, while others serve.
+const servedHandshakes = 4
+
 // A candidate is a node that the client may connect to, with what the client remembers of it from one connection to the
 // next.
 type candidate struct {
@@ -98,14 +101,23 @@ func (p *nodePool) head() []*candidate {
 func (c *Client) fillPool(now time.Time) {
 	head := c.head()
 	room := maxHandshakes - count(c.links, func(l *link) bool { return !l.serving })
-	for _, failing := range []bool{false, true} {
-		for _, node := range head {
-			if node.failing == failing && !node.linked && !node.redialAt.After(now) && room > 0 {
-				c.dial(node, now)
-				room--
-			}
-			node.witness = nil
+	var due []*candidate
+	for _, node := range head {
+		switch node.witness = nil; {
+		case node.linked || node.redialAt.After(now):
+		case node.failing:
+			due = append(due, node)
+		case room > 0:
+			c.dial(node, now)
+			room--
 		}
+	}
+	if len(due) > 0 && c.isServed() {
+		due, room = []*candidate{slices.MinFunc(due, func(a, b *candidate) int { return a.redialAt.Compare(b.redialAt) })}, min(room, c.roomForRedials(now))
+	}
+	for _, node := range due[:max(min(len(due), room), 0)] {
+		c.dial(node, now)
+		c.redialledAt = now
 	}
 	for _, l := range slices.Clone(c.links) {
 		l.standIn = l.outdatedAt.IsZero() && !l.isWitness() && !l.node.Own && !slices.Contains(head, l.node)
@@ -113,6 +125,20 @@ func (c *Client) fillPool(now time.Time) {
 			c.drop(l, errNotNeeded, now)
 		}
 	}
+}
+
+// isServed reports whether the client can do without the relays that have failed. A starved one can't tell which respond.
+func (c *Client) isServed() bool {
+	return count(c.links, func(l *link) bool { return l.responding || l.serving && c.slack > doubtTime }) >= 2
+}
+
+// roomForRedials paces the calls of a client that is served. Otherwise all its handshakes with relays that were paused would end at
+// the moment when they return, and on a busy machine its receipts would wait behind those.
+func (c *Client) roomForRedials(now time.Time) int {
+	if now.Sub(c.redialledAt) < redialGap+c.slack/2 {
+		return 0
+	}
+	return servedHandshakes - count(c.links, func(l *link) bool { return !l.serving && l.node.failing })
 }
 
 // replace drops a relay that is up but is doing badly, and gives it a new place in the line, drawn afresh among all the

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
@@ -163,3 +164,30 @@ func TestAfterAPowerCutTheClientDoesNotConnectToEveryRelayThatReturns(t *testing
 		t.Errorf("it connects to %d", connected)
 	}
 }
+
+func TestRelaysThatHaveFailedAreCalledAFewAtATimeWhileOthersServe(t *testing.T) {
+	for serving, want := range map[int]int{0: 12, 2: servedHandshakes} {
+		c, now := lineOf(slices.Repeat([]float64{1}, 12+serving)), time.Now()
+		c.ctx, c.simulation = t.Context(), &Simulation{Dial: func(Node, SimulatedLink) SimulatedStream { return pausedRelay{} }}
+		for place, node := range c.candidates {
+			if node.failing = place >= serving; !node.failing {
+				c.links = append(c.links, linkTo(node))
+				c.links[place].responding = true
+			}
+		}
+		c.fillPool(now)
+		atOnce := len(c.links) - serving
+		for range 100 {
+			now = now.Add(reviewInterval)
+			c.fillPool(now)
+		}
+		if called := len(c.links) - serving; called != want || serving > 0 && atOnce != 1 {
+			t.Errorf("with %d serving, %d were called at once and %d in all", serving, atOnce, called)
+		}
+	}
+}
+
+type pausedRelay struct{}
+
+func (pausedRelay) Send(*v1.SettleRequest) {}
+func (pausedRelay) Close()                 {}

@@ -28,6 +28,8 @@ const (
 	nearDeadline, deadlineGrain = 10 * time.Second, 100 * time.Millisecond
 	// reviewInterval is how often the deadlines below are looked at.
 	reviewInterval = 25 * time.Millisecond
+	// calmReview is the least time between two reviews of the links, while none owes an answer.
+	calmReview = 5 * reviewInterval / 2
 	// freshnessPoll is how often a read that waits for a fresh block looks for one.
 	freshnessPoll = 5 * time.Millisecond
 	// slackMemory is for about how long the client makes allowance for having been held up itself.
@@ -84,7 +86,7 @@ const (
 	// pingInterval is the longest that a link goes untested. Pings are needed because a machine that has lost power
 	// closes no socket. minPingInterval is used instead while some relay is later than doubtTime with an
 	// acknowledgement, and inUsePingInterval for a link that has an envelope to replicate, or will probably get the next.
-	pingInterval, minPingInterval, inUsePingInterval = 3 * time.Second, 200 * time.Millisecond, 150 * time.Millisecond
+	pingInterval, minPingInterval, inUsePingInterval = 3 * time.Second, 200 * time.Millisecond, 140 * time.Millisecond
 	// promptUpload is about how long requests may queue for a narrow line: see uplink.go.
 	promptUpload = time.Second
 	// answerTimeout is how long a node has to connect, or to acknowledge a message while it sends nothing else.
@@ -95,6 +97,8 @@ const (
 	// redialTime is the longest wait before a relay that failed is tried again, and so
 	// the longest that it takes to find one that has come back.
 	redialTime = time.Second
+	// redialGap is the least time between two such tries, while other relays serve.
+	redialGap = 150 * time.Millisecond
 	// askAgainTime is how long a relay keeps a copy that it has said must be sent again, or that it was too far behind to reject.
 	askAgainTime = 500 * time.Millisecond
 	// inquiryTime is how long an inquiry has to explain a rejection, before the whole envelope goes to another relay.
