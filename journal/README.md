@@ -176,6 +176,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [gateway-refuses-the-unknown](gateway-refuses-the-unknown.md) | A verdict for every element and code; duplicates; holds that wait for no other trade; the gateway's speed |
 | [gateway-order](gateway-order.md) | Two rules for the order of a gateway's messages |
 | [serve](serve.md) | A JSON service that stores nothing |
+| [who-reads](who-reads.md) | Approved relays, and aliases that need no table |
 | [forecast](forecast.md) | Why nodes work out a forecast, and not desks |
 | [custodians-messages](custodians-messages.md) | Messages for repos, pledges, withdrawals and claims; what the naive ledger found; the gateway's and the TypeScript client's speed |
 | [iso20022](iso20022.md) | Which fields to honour, accept or refuse; BICs; and a gateway that can be killed at any point |

@@ -97,7 +97,9 @@ func (r *Receipt) fileFields() []Field {
 
 // MarshalJSON returns the receipt's file: one flat object of strings.
 // Verifier.Verify reads it back.
-func (r *Receipt) MarshalJSON() ([]byte, error) { return marshalFields(r.fileFields()) }
+func (r *Receipt) MarshalJSON() ([]byte, error) {
+	return marshalFields(cmp.Or(r.proven, r).fileFields())
+}
 
 func marshalFields(fields []Field) ([]byte, error) {
 	size := 2

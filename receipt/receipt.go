@@ -78,6 +78,8 @@ type Receipt struct {
 	inHistory placeInPage
 	// stamp is the time that format 1 had among an instruction's terms.
 	stamp int64
+	// proven is nil unless this is a copy from Showing.
+	proven *Receipt
 }
 
 // Open verifies that an inclusion belongs to this block, and returns its receipt. The receipt refers to the inclusion's

@@ -47,6 +47,8 @@ type Statement struct {
 
 	proof     []byte
 	isFormat1 bool
+	// proven is nil unless this is a copy from Showing.
+	proven *Statement
 }
 
 // AppendStatementProof appends the proof of a member's list of positions. It has four parts: the finality proof of a
@@ -100,7 +102,7 @@ func (v *Verifier) openProof(proof []byte, listHash genesis.Hash) (*Statement, e
 	if witness.precedes(leaf.Height, leaf.Time) {
 		return nil, errors.New("proof: the positions are dated after the block that proves them")
 	}
-	return &Statement{witness.ChainID, leaf.Member, leaf.Height, leaf.Time, nil, witness.Electorate.Epoch(), bytes.Clone(proof), witness.isFormat1}, nil
+	return &Statement{witness.ChainID, leaf.Member, leaf.Height, leaf.Time, nil, witness.Electorate.Epoch(), bytes.Clone(proof), witness.isFormat1, nil}, nil
 }
 
 func decodeList(list []byte) ([]Position, error) {
@@ -147,6 +149,9 @@ type statementFile struct {
 
 // MarshalJSON returns the statement's file. Verifier.VerifyStatement reads it back.
 func (s *Statement) MarshalJSON() ([]byte, error) {
+	if s.proven != nil {
+		s = s.proven
+	}
 	return json.Marshal(statementFile{label(statementFormat, s.isFormat1), decimal(s.Member), decimal(s.Height), formatTime(int64(s.Time)),
 		s.ChainID.String(), s.Positions, hex.EncodeToString(s.proof)})
 }

@@ -129,7 +129,7 @@ func (p *proposal) signAndDeliver(command *cobra.Command, proposed *governance.P
 	case err != nil:
 		return err
 	case p.draft != "":
-		return errors.Join(saveJSON(p.draft, draft), printDraft(command.OutOrStdout(), draft, p.json))
+		return errors.Join(saveJSON(p.draft, draft), p.printDraft(command.OutOrStdout(), draft))
 	default:
 		return p.sendAmendment(command, draft, signers)
 	}

@@ -51,6 +51,9 @@ On a machine with no network, give --step the instruction's receipt, and --draft
 
 func (a *approving) approve(command *cobra.Command, ref string) error {
 	signer, err := readSigner(a.key)
+	if err == nil {
+		err = a.openAliases()
+	}
 	if err != nil {
 		return err
 	}
@@ -83,7 +86,7 @@ func (a *approving) approve(command *cobra.Command, ref string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(saveJSON(a.draft, draft), printDraft(command.OutOrStdout(), draft, a.json))
+	return errors.Join(saveJSON(a.draft, draft), a.printDraft(command.OutOrStdout(), draft))
 }
 
 // showEarlierApproval gives a command that is run again its first receipt. newest is that of the instruction.
@@ -158,7 +161,7 @@ func (d *desk) readReceipt(path string) (*receipt.Receipt, error) {
 }
 
 func (a *approving) confirm(command *cobra.Command, in *instruction.Instruction) error {
-	hash, fields := in.HashTerms(), describeUnsettled(in)
+	hash, fields := in.HashTerms(), describeUnsettled(new(a.names.Instruction(*in)))
 	for _, signer := range in.Signatures {
 		fields = append(fields, receipt.Field{Name: "signed_by", Value: instruction.DescribeKey(signer.Member, signer.KeyVersion)})
 	}
@@ -199,5 +202,5 @@ func (a *approving) showTrade(command *cobra.Command, signer instruction.Signer,
 		return fmt.Errorf("nothing was signed, since %q, the trade that it %s, can't be shown: %w", ref, verb, err)
 	}
 	command.PrintErrf("It %s this trade, which is %v:\n", verb, trade.Outcome)
-	return printFields(command.ErrOrStderr(), append(describeUnsettled(&trade.Instruction), receipt.Field{}))
+	return printFields(command.ErrOrStderr(), append(describeUnsettled(&a.names.Receipt(trade).Instruction), receipt.Field{}))
 }

@@ -130,7 +130,7 @@ func (d *delivery) show(command *cobra.Command, c *client.Client, r *receipt.Rec
 	if d.json {
 		unprinted = cli.PrintJSON(command.OutOrStdout(), r)
 	} else {
-		unprinted = printFields(command.OutOrStdout(), inPlainWords(fieldsForPeople(r), &r.Instruction, baseOf(c.Verifier().History(), &r.Instruction)))
+		unprinted = printFields(command.OutOrStdout(), inPlainWords(fieldsForPeople(d.names.Receipt(r)), &r.Instruction, baseOf(c.Verifier().History(), &r.Instruction)))
 	}
 	return errors.Join(unprinted, saveJSON(d.receipt, r))
 }
@@ -146,7 +146,7 @@ func (d *delivery) showFirstUse(command *cobra.Command, used *client.RefUsedErro
 	}
 	fields := []receipt.Field{{Name: "status", Value: "final"}, {Name: "outcome", Value: outcome}, {Name: "ref", Value: ref},
 		{Name: "differs_in", Value: strings.Join(used.Fields, " ")}}
-	for _, field := range used.First.Fields() {
+	for _, field := range d.names.Receipt(used.First).Fields() {
 		fields = append(fields, receipt.Field{Name: "first_" + field.Name, Value: field.Value})
 	}
 	return errors.Join(printFields(command.OutOrStdout(), fields), unsaved)

@@ -17,6 +17,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/cli"
+	"github.com/tidewater-clearing/tidewater/internal/desk/aliases"
 	"github.com/tidewater-clearing/tidewater/internal/node/config"
 	"github.com/tidewater-clearing/tidewater/keys"
 	"github.com/tidewater-clearing/tidewater/receipt"
@@ -32,6 +33,9 @@ type desk struct {
 	alsoRelays bool
 	timeout    time.Duration
 	json       bool
+	// aliases is a path, and names what openAliases has made of it.
+	aliases string
+	names   *aliases.Names
 	// stale is only for commands that read the present.
 	stale bool
 	// dispatchKey and sendLater are only for commands that send.
@@ -46,6 +50,7 @@ func (d *desk) addFlags(command *cobra.Command) {
 	flags.SortFlags = false
 	flags.StringVar(&d.genesis, "genesis", "genesis.json", "the network's genesis `FILE`, which is all that is trusted")
 	flags.StringVar(&d.handovers, "handovers", "", handoversUsage)
+	flags.StringVar(&d.aliases, "aliases", "", aliasesUsage)
 	flags.StringSliceVar(&d.nodes, "node", nil, "a node's `HOST:PORT`, or an observer's KEY@HOST:PORT; give several for failover")
 	flags.StringSliceVar(&d.ownNodes, "own-node", nil, "a node that you run or fully trust, as `NAME@HOST:PORT` or an observer's KEY@HOST:PORT; its word needs no proof")
 	flags.StringVar(&d.addresses, "addresses", "", "`FILE` that lists every node (default: addresses.csv beside the genesis file)")
@@ -190,6 +195,9 @@ func (d *memberDesk) addFlags(command *cobra.Command) {
 
 func (d *memberDesk) run(command *cobra.Command, act func(context.Context, *client.Client, instruction.Signer) error) error {
 	signer, err := readSigner(d.key)
+	if err == nil {
+		err = d.openAliases()
+	}
 	if err != nil {
 		return err
 	}

@@ -63,7 +63,7 @@ func (r *exportRequest) export(ctx context.Context, command *cobra.Command, c *c
 		return fmt.Errorf("--since: %q is neither a value of the column \"cursor\" nor a date, such as 2027-01-05. "+
 			"If you have stored only ids, export once from the date of your last row, skip the ids that you have, and store the cursor", r.since)
 	}
-	if r.json {
+	if export.Show = r.names.Receipt; r.json {
 		return export.Run(ctx, c, signer, &movementLines{output: bufio.NewWriter(command.OutOrStdout())})
 	}
 	return export.Run(ctx, c, signer, statement.NewExportTable(command.OutOrStdout()))

@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
+	"strings"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
@@ -36,7 +38,7 @@ The forecast has no proof: it is the word of your own node, or of nodes with a t
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return d.run(command, func(ctx context.Context, c *client.Client, signer instruction.Signer) error {
-				f, err := forecastOf(ctx, c, signer, days, account)
+				f, err := d.forecastOf(ctx, c, signer, days, account)
 				if err != nil {
 					return err
 				}
@@ -55,8 +57,20 @@ The forecast has no proof: it is the word of your own node, or of nodes with a t
 	return command
 }
 
-// forecastOf refuses an account that is not open, whose empty forecast would look like no shortfall.
-func forecastOf(ctx context.Context, c *client.Client, signer instruction.Signer, days uint32, account string) (client.Forecast, error) {
+// forecastOf takes and gives the desk's names for its accounts.
+func (d *desk) forecastOf(ctx context.Context, c *client.Client, signer instruction.Signer, days uint32, account string) (f client.Forecast, err error) {
+	if account, err = concealAccountFlag(d.names, signer.Member, account); err == nil {
+		f, err = readForecast(ctx, c, signer, days, account)
+	}
+	for i := range f.Days {
+		f.Days[i].Account = d.names.ShowAccount(instruction.Account{Member: signer.Member, ID: f.Days[i].Account})
+	}
+	slices.SortStableFunc(f.Days, func(a, b client.ForecastDay) int { return strings.Compare(a.Account, b.Account) })
+	return f, err
+}
+
+// readForecast refuses an account that is not open, whose empty forecast would look like no shortfall.
+func readForecast(ctx context.Context, c *client.Client, signer instruction.Signer, days uint32, account string) (client.Forecast, error) {
 	if account == "" {
 		return c.Forecast(ctx, signer, days, "")
 	}

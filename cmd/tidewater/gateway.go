@@ -39,7 +39,7 @@ record is DIR/state. If that is lost, --replay-from writes the confirmations and
 			}
 			return d.run(command, func(_ context.Context, c *client.Client, signer instruction.Signer) error {
 				log := slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
-				g, err := gateway.Open(gateway.Options{Directory: paths[0], Genesis: file, Signer: signer, Settings: settings, Network: c, Log: log, ReplayFrom: replayFrom})
+				g, err := gateway.Open(gateway.Options{Directory: paths[0], Genesis: file, Signer: signer, Settings: settings, Network: c, Aliases: d.names, Log: log, ReplayFrom: replayFrom})
 				if err != nil {
 					return err
 				}

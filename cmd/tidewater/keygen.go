@@ -42,7 +42,7 @@ from you at the terminal. With none of those it takes --plain, unless it is a li
 	flags.BoolVar(&k.plain, "plain", false, "don't encrypt the file")
 	flags.BoolVar(&k.json, "json", false, "print JSON")
 	command.MarkPersistentFlagRequired("out")
-	command.AddCommand(k.memberCommand(), k.userCommand())
+	command.AddCommand(k.memberCommand(), k.userCommand(), k.aliasesCommand())
 	command.AddCommand(k.nodeCommands()...)
 	return command
 }

@@ -46,9 +46,13 @@ func (o *outsidePayment) apply(command *cobra.Command, s *submission, in *instru
 	if in.Kind, in.Lock, in.Schedule.Matching.CommonRef = free, &o.Lock, s.schedule["common_ref"]; o.url == "" {
 		return nil
 	}
+	signed := *in // The hashes are for the terms as the ledger has them.
+	if err := s.conceal(&signed); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(command.Context(), s.timeout)
 	defer cancel()
-	return client.AskAgent(ctx, o.url, in)
+	return client.AskAgent(ctx, o.url, &signed)
 }
 
 // askAgent gives a file's locks the hashes that it leaves out.

@@ -41,11 +41,14 @@ for the next: up to 48 s with the default parameters. With --latest it takes the
 					return err
 				}
 				if command.Flags().Changed("account") {
+					if account, err = concealAccountFlag(d.names, signer.Member, account); err != nil {
+						return err
+					}
 					if statement.Positions, err = inAccount(ctx, c, signer, statement.Positions, account); err != nil {
 						return fmt.Errorf("--account: %w", err)
 					}
 				}
-				if d.json {
+				if statement.Positions = d.names.Positions(signer.Member, statement.Positions); d.json {
 					return cli.PrintJSON(command.OutOrStdout(), statement)
 				}
 				fmt.Fprintf(command.OutOrStdout(), "Member %d at final height %d, according to %s\n", signer.Member, statement.Height, statement.Validator)
@@ -116,7 +119,7 @@ func (d *memberDesk) prove(command *cobra.Command, c *client.Client, signer inst
 		return cli.PrintJSON(command.OutOrStdout(), statement)
 	}
 	fmt.Fprintf(command.OutOrStdout(), "Member %d at final height %d, proven true and complete\n", statement.Member, statement.Height)
-	return printPositions(command.OutOrStdout(), statement.Positions)
+	return printPositions(command.OutOrStdout(), d.names.Positions(statement.Member, statement.Positions))
 }
 
 func printPositions(output io.Writer, positions []client.Position) error {

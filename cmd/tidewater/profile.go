@@ -20,6 +20,7 @@ import (
 type profile struct {
 	Key            string   `toml:"key"`
 	PassphraseFile string   `toml:"passphrase-file"`
+	Aliases        string   `toml:"aliases"`
 	Genesis        string   `toml:"genesis"`
 	Handovers      string   `toml:"handovers"`
 	Addresses      string   `toml:"addresses"`
@@ -44,7 +45,7 @@ func addSharedFlags(root *cobra.Command) {
 }
 
 func isForDesks(command *cobra.Command) bool {
-	handlesKeys := slices.Contains([]string{"member", "user", "public-key", "encrypt-key"}, command.Name())
+	handlesKeys := slices.Contains([]string{"member", "user", "aliases", "public-key", "encrypt-key"}, command.Name())
 	return handlesKeys || command.Flag("genesis") != nil && command.Flag("home") == nil
 }
 
@@ -79,7 +80,7 @@ func parseProfile(text []byte, dir string) (p profile, err error) {
 	if p.Addresses != "" && len(p.Nodes) > 0 {
 		return p, errors.New("give node or addresses, and not both")
 	}
-	for _, path := range []*string{&p.Key, &p.PassphraseFile, &p.Genesis, &p.Handovers, &p.Addresses} {
+	for _, path := range []*string{&p.Key, &p.Aliases, &p.PassphraseFile, &p.Genesis, &p.Handovers, &p.Addresses} {
 		if *path != "" && *path != "-" && !keys.InHSM(*path) && !filepath.IsAbs(*path) {
 			*path = filepath.Join(dir, *path)
 		}
@@ -104,6 +105,7 @@ func (p profile) fillIn(command *cobra.Command) (err error) {
 	if command.Name() != "cosign" && (command.Name() != "status" || flags.NArg() > 0) {
 		set("key", p.Key)
 	}
+	set("aliases", p.Aliases)
 	set("passphrase-file", p.PassphraseFile)
 	if flags.Changed("genesis") { // The rest may be of another network.
 		return err

@@ -52,6 +52,7 @@ func scriptOfEveryCommand(publicKey func(arguments string) string) []string {
 		"add-holiday --date 2999-01-02" + operators, "set-cutoffs --zone UTC --date 2999-01-03 --dvp-cutoff 14:00 --fop-cutoff 16:00" + operators,
 		"add-validator --name west --stake 5 --peer west:7400 --public-key " + publicKey("validator --out west.key") + operators,
 		"set-stake 1=400" + operators, "set-stake 1=300 --key 0.key --draft raise", "cosign raise --key 3.key --submit", "set-stake 1=100" + operators,
+		"set-relays --anyone" + operators, "set-relays 0 1" + operators,
 		"upgrade --parameter observers=true" + operators, "retract --serial 0" + operators,
 		"set-operators --threshold 1" + operators + fmt.Sprintf(" 0=%x", must.Get(readSigner("0.key")).Secret.Public()),
 	}

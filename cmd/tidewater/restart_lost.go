@@ -43,6 +43,7 @@ ref has had on the kept chain. Send what is lost again under the same ref, which
 				if err != nil {
 					return err
 				}
+				losses.Show = d.names.Receipt
 				r := &records{verification: verification{verifier: c.Verifier()}, losses: losses, report: lossReport{Lost: []*statement.Loss{}, Statements: []string{}}}
 				for _, path := range paths {
 					if err := filepath.WalkDir(path, r.visit); err != nil {

@@ -45,6 +45,9 @@ killed at any moment: send the same request again, and nothing settles twice.`,
 			if s.signers, err = readSigners(keys); err != nil {
 				return err
 			}
+			if err := s.openAliases(); err != nil {
+				return err
+			}
 			secret, err := service.Credential(credential)
 			if err != nil {
 				return fmt.Errorf("--credential: %w", err)
@@ -124,6 +127,9 @@ func (s *deskService) submit(x *service.Exchange) error {
 	defer cancel()
 	current := sync.OnceValues(func() (genesis.Calendar, error) { return s.client.Calendar(ctx) })
 	lines, err := bulk.FromFields(given, s.signers, drafts.Calendars{Calendar: calendarOf(s.client), Current: current})
+	if err == nil {
+		err = s.concealLines(lines)
+	}
 	if errors.Is(err, drafts.ErrNoCalendar) {
 		return fmt.Errorf("nothing was sent: %w", err)
 	} else if err != nil {
@@ -165,6 +171,7 @@ func (s *deskService) events(ctx context.Context, x *service.Exchange) (err erro
 	if export.Follow, err = x.Flag("follow"); err != nil {
 		return err
 	}
+	export.Show = s.names.Receipt
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	silence := time.AfterFunc(s.timeout, cancel)
@@ -214,6 +221,7 @@ func (s *deskService) positions(ctx context.Context, x *service.Exchange) error 
 	if err != nil {
 		return err
 	}
+	positions.Positions = s.names.Positions(s.signers[0].Member, positions.Positions)
 	return x.Answer(positions)
 }
 
@@ -224,7 +232,7 @@ func (s *deskService) forecast(ctx context.Context, x *service.Exchange) error {
 	if err != nil {
 		return service.Invalid(errors.New("days: is not a number of days"))
 	}
-	f, err := forecastOf(ctx, s.client, s.signers[0], uint32(days), x.Query.Get("account"))
+	f, err := s.forecastOf(ctx, s.client, s.signers[0], uint32(days), x.Query.Get("account"))
 	if err != nil {
 		return err
 	}
@@ -244,7 +252,7 @@ func (s *deskService) trades(ctx context.Context, x *service.Exchange) error {
 		return err
 	}
 	defer open.Close()
-	list, output := &tradeList{open: open, file: s.client.Verifier().Genesis(), member: s.signers[0].Member}, bufio.NewWriter(x)
+	list, output := &tradeList{open: open, file: s.client.Verifier().Genesis(), member: s.signers[0].Member, names: s.names}, bufio.NewWriter(x)
 	if err := list.index(); err != nil {
 		return err
 	}

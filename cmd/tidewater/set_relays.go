@@ -21,6 +21,7 @@ func newSetRelaysCommand() *cobra.Command {
 		Long: "Approve the validators with these numbers, in place of all that are approved now. No other is then a relay,\n" +
 			"whatever its stake. They must hold over 70.3% of stake. One that loses its approval keeps what it has read." + amendmentHelp,
 		Example: "  tidewater set-relays --key operator-a.key --ref G-1 0 1 2 5 --draft relays.draft",
+		Args:    cobra.MaximumNArgs(stake.MaxValidators),
 	}, func(numbers []string) (epoch.Terms, error) {
 		if anyone == (len(numbers) > 0) {
 			return nil, errors.New("give either validators' numbers or --anyone")

@@ -82,7 +82,7 @@ func (r *statementRequest) export(ctx context.Context, command *cobra.Command, c
 	if err := r.saveProof(drawn); err != nil {
 		return fmt.Errorf("--proof: %w", err)
 	}
-	if r.json {
+	if r.names.Statement(drawn); r.json {
 		return cli.PrintJSON(command.OutOrStdout(), drawn)
 	}
 	command.PrintErrf("Member %d, heights %d to %d, proven\n", drawn.Member, drawn.FromHeight, drawn.ToHeight)

@@ -75,6 +75,9 @@ type statusQuery struct {
 
 func (q *statusQuery) showInstruction(ctx context.Context, c *client.Client, ref string, output io.Writer) error {
 	signer, err := readSigner(q.key)
+	if err == nil {
+		err = q.openAliases()
+	}
 	if err != nil {
 		return err
 	}
@@ -95,7 +98,7 @@ func (q *statusQuery) showInstruction(ctx context.Context, c *client.Client, ref
 		if r := status.Receipt; q.wait && r.Outcome.Refused() {
 			err = fmt.Errorf("refused: %v%s", r.Outcome, settledPart(r))
 		}
-		return errors.Join(printReceipt(output, status.Receipt, q.json), saveJSON(q.receipt, status.Receipt), err)
+		return errors.Join(printReceipt(output, q.names.Receipt(status.Receipt), q.json), saveJSON(q.receipt, status.Receipt), err)
 	}
 	stage := inWords(status.Stage, "STAGE_")
 	if q.json {

@@ -83,6 +83,9 @@ func (s *submission) run(command *cobra.Command, in instruction.Instruction) err
 	if s.complete != nil {
 		s.complete(&in)
 	}
+	if err := s.conceal(&in); err != nil {
+		return err
+	}
 	if err := s.check(in, signers); err != nil {
 		return err
 	}
@@ -176,7 +179,7 @@ func (s *submission) write(command *cobra.Command, in instruction.Instruction, s
 		request := map[string]any{"instructions": [][]byte{draft.Encode()}, "waitMs": min(s.timeout, time.Minute).Milliseconds()}
 		return cli.PrintJSON(command.OutOrStdout(), request)
 	}
-	return errors.Join(saveJSON(s.draft, draft), printDraft(command.OutOrStdout(), draft, s.json))
+	return errors.Join(saveJSON(s.draft, draft), s.printDraft(command.OutOrStdout(), draft))
 }
 
 // reserve makes a draft last until its expiry. A machine that is offline can still write one, which is as safe.

@@ -209,6 +209,9 @@ func (f *fileSubmission) read(command *cobra.Command, path string) ([]bulk.Line,
 		return nil, err
 	}
 	f.signer = signers[0]
+	if err := f.openAliases(); err != nil {
+		return nil, err
+	}
 	network, err := f.loadGenesis()
 	if err != nil {
 		return nil, err
@@ -219,6 +222,9 @@ func (f *fileSubmission) read(command *cobra.Command, path string) ([]bulk.Line,
 	}
 	days := f.businessDays(command, network)
 	lines, err := bulk.Read(bytes.NewReader(text), signers, days.Calendars)
+	if err == nil {
+		err = f.concealLines(lines)
+	}
 	if errors.Is(err, drafts.ErrNoCalendar) {
 		return nil, fmt.Errorf("nothing was sent: %w", err)
 	} else if err != nil {

@@ -18,6 +18,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/desk/aliases"
 	"github.com/tidewater-clearing/tidewater/internal/desk/book"
 	"github.com/tidewater-clearing/tidewater/internal/desk/nearmiss"
 	"github.com/tidewater-clearing/tidewater/internal/desk/statement"
@@ -53,7 +54,7 @@ Check the terms against your own record before you match them.`,
 					return err
 				}
 				defer open.Close()
-				list := &tradeList{open: open, file: c.Verifier().Genesis(), member: signer.Member}
+				list := &tradeList{open: open, file: c.Verifier().Genesis(), member: signer.Member, names: d.names}
 				if err := list.print(command, d.json); err != nil || d.json || open.Len == 0 {
 					return err
 				}
@@ -75,6 +76,7 @@ type tradeList struct {
 	open   *book.Book
 	file   *genesis.File
 	member uint64
+	names  *aliases.Names
 
 	unmatched *nearmiss.Index
 	parties   map[uint64]bool
@@ -146,7 +148,7 @@ func (l *tradeList) writeJSON(output io.Writer) error {
 	fmt.Fprintf(output, "{\n  \"final_height\": %d,\n  \"trades\": [", l.open.Height)
 	separator, end, calendar := "", "]", l.file.Calendar()
 	err := l.open.Each(func(t *client.OpenTrade) error {
-		text, err := json.MarshalIndent(describeTrade(t, l.nearMiss(t), calendar), "    ", "  ")
+		text, err := json.MarshalIndent(describeTrade(new(l.names.Trade(*t)), l.nearMiss(t), calendar), "    ", "  ")
 		if err == nil {
 			_, err = fmt.Fprintf(output, "%s\n    %s", separator, text)
 		}
@@ -190,7 +192,7 @@ func (l *tradeList) writeTable(output io.Writer) error {
 		fmt.Fprintln(table, "waits for\tref\tfrom\tto\tisin\tquantity\tcurrency\tamount\tlapses")
 	}
 	err := l.open.Each(func(t *client.OpenTrade) error {
-		writeTrade(table, calendar, l.member, *t)
+		writeTrade(table, calendar, l.member, l.names.Trade(*t))
 		if rows++; rows%rowsAligned == 0 {
 			return table.Flush()
 		}

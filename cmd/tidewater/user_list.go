@@ -30,6 +30,9 @@ func newUserListCommand() *cobra.Command {
 				if err != nil {
 					return err
 				}
+				for i := range all.Users {
+					all.Users[i].Rights = *d.names.Rights(signer.Member, &all.Users[i].Rights)
+				}
 				return printUsers(command.OutOrStdout(), all, d.json)
 			})
 		},

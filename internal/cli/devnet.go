@@ -4,7 +4,11 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"io"
+	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -13,6 +17,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/devnet"
 	"github.com/tidewater-clearing/tidewater/internal/devnet/workload"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
 // NetworkFlags describe a test network, for devnet and bench alike.
@@ -22,7 +27,7 @@ type NetworkFlags struct {
 	host, observers  int
 	seed, keepBlocks uint64
 	roundTrips       []time.Duration
-	approvedRelays   []uint
+	approvedRelays   []stake.Index
 	weights          map[uint64]uint32
 	settlement       genesis.Settlement
 }
@@ -34,7 +39,16 @@ func (n *NetworkFlags) Add(flags *pflag.FlagSet) {
 	AddSettlementFlags(flags, &n.settlement, false)
 	flags.DurationSliceVar(&n.roundTrips, "round-trips", devnet.DefaultRoundTrips, "added between the pairs of regions on one machine; 0s for none")
 	flags.Uint64Var(&n.keepBlocks, "keep-blocks", 0, "prune all but this many final blocks (default: keep all)")
-	flags.UintSliceVar(&n.approvedRelays, "approved-relays", nil, "the `NUMBERS` of the only validators that may keep a ledger, between commas")
+	flags.Func("approved-relays", "the `NUMBERS` of the only validators that may keep a ledger, between commas", func(list string) error {
+		for text := range strings.SplitSeq(list, ",") {
+			validator, err := strconv.ParseUint(text, 10, 16)
+			if n.approvedRelays = append(n.approvedRelays, stake.Index(validator)); err != nil {
+				return fmt.Errorf("%q is not a validator's number", text)
+			}
+		}
+		slices.Sort(n.approvedRelays)
+		return nil
+	})
 	flags.IntVar(&n.observers, "observers", 0, "run this many observers, for the members in turn; a bench's desks then use only them")
 	flags.Uint64Var(&n.seed, "seed", 0, "derives every key (default: a new one, or 1 with --hosts)")
 	flags.StringVar(&n.hosts, "hosts", "", "CSV file of the machines, with the columns host,region,runs (validators or desks)")

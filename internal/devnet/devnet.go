@@ -51,7 +51,7 @@ type Options struct {
 	// KeepBlocks is how much history validators keep. Zero keeps all.
 	KeepBlocks uint64
 	// ApprovedRelays are as in the genesis file.
-	ApprovedRelays []uint
+	ApprovedRelays []stake.Index
 	// Observers is how many observers to run. They are given to the members in turn. With Hosts, each machine that runs
 	// desks has that many.
 	Observers int

@@ -10,7 +10,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"syscall"
 	"time"
@@ -183,9 +182,7 @@ func replaceKey(key interface{ Write(path string) error }, path string) error {
 func newGenesis(options Options, secrets secrets) *genesis.File {
 	file := &genesis.File{Name: "devnet", BIC: "TDWRZZ22XXX", Parameters: options.Parameters, Settlement: options.Settlement}
 	file.Parameters.Observers = file.Parameters.Observers || options.Observers > 0
-	for _, validator := range slices.Sorted(slices.Values(options.ApprovedRelays)) {
-		file.ApprovedRelays = append(file.ApprovedRelays, stake.Index(min(validator, stake.MaxValidators)))
-	}
+	file.ApprovedRelays = options.ApprovedRelays
 	file.Validators = make([]genesis.Validator, len(options.Workload.Validators))
 	inParallel(len(file.Validators), func(number int) error {
 		stake := options.Workload.Validators[number].Stake

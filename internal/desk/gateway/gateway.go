@@ -24,6 +24,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/desk/aliases"
 	"github.com/tidewater-clearing/tidewater/internal/desk/book"
 	"github.com/tidewater-clearing/tidewater/internal/desk/iso20022"
 	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
@@ -100,6 +101,8 @@ type Options struct {
 	Settings  iso20022.Settings
 	Network   Network
 	Log       *slog.Logger
+	// Aliases may be nil.
+	Aliases *aliases.Names
 	// ReplayFrom, if not zero, has a gateway without a state begin at the start of that day, and not at the present.
 	ReplayFrom instruction.Date
 }
@@ -160,6 +163,9 @@ type Gateway struct {
 func Open(options Options) (*Gateway, error) { return open(options, sharedDisk{}, time.Now) }
 
 func open(options Options, fs disk.FS, now func() time.Time) (_ *Gateway, err error) {
+	if options.Aliases != nil {
+		options.Network = concealing{options.Network, options.Aliases}
+	}
 	g := &Gateway{Options: options, folders: folders{fs, options.Directory}, now: now, lookout: new(lookout)}
 	g.start, g.sellersAmounts = g.workers.Go, questions[string, map[string]uint64]{}
 	g.statuses, g.targets, g.standings, g.admissions = statuses{}, statuses{}, statuses{}, questions[iso20022.Party, *receipt.Receipt]{}
@@ -192,6 +198,9 @@ func (g *Gateway) recover() (err error) {
 		return err
 	case g.Progress.Owner == "":
 		g.Progress.Format, g.Progress.Owner, g.Progress.ID = format, owner, rand.Text()[:10]
+		g.Progress.Aliases = g.Aliases.Fingerprint()
+	case g.Progress.Aliases != g.Aliases.Fingerprint():
+		return fmt.Errorf("%s has been run with other aliases, or without: give it the same, or use a new directory", g.Directory)
 	case old != nil && g.Progress.Owner == ownerName(g.Signer.Member, old.ChainID):
 		if height := g.Progress.Cursor.Height; height > 0 && height < old.RefsSince {
 			return fmt.Errorf("%s has reported up to height %d, and the history before %d was given up: reconcile by the positions, and use a new directory", g.Directory, height-1, old.RefsSince)

@@ -28,7 +28,7 @@ func (g *Gateway) introduce() (trouble error) {
 		return fmt.Errorf("looking for the admission of member %d: %w", g.Signer.Member, err)
 	}
 	g.desk = &iso20022.Desk{Network: g.Genesis, Owner: owner, Find: g.find, CashAccountOf: g.cashAccountOf, Unmatched: g.indexUnmatched(), Settings: g.Settings,
-		Register: g.faceDecimalsOf, LastRegister: g.lastFaceDecimalsOf}
+		Register: g.faceDecimalsOf, LastRegister: g.lastFaceDecimalsOf, Conceal: g.Aliases.Conceal}
 	return nil
 }
 

@@ -65,6 +65,8 @@ type Desk struct {
 	Find  Directory
 	// CashAccountOf, unless it is nil, asks the ledger in which account one of the owner's pays and is paid.
 	CashAccountOf func(account string) (string, error)
+	// Conceal, unless it is nil, is tried on a copy of each instruction, and fails for names that can have no alias.
+	Conceal func(*instruction.Instruction) error
 	// Register is asked for an instruction. LastRegister is for replies and requests, and may give an older answer.
 	Register, LastRegister Register
 	// Unmatched, unless it is nil, has the sides that wait for a match: the owner's, and others' against it.

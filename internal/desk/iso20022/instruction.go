@@ -55,7 +55,11 @@ func (d *Desk) ReadInstruction(m *Message) (instruction.Instruction, Faults, err
 		r.readTrade(m.Kind == RepoInstruction)
 	}
 	r.checkProcessingDate(m)
-	r.screen(string(m.Kind))
+	if r.screen(string(m.Kind)); r.faults == nil && d.Conceal != nil {
+		if fault, is := errors.AsType[*instruction.FieldError](d.Conceal(new(r.in))); is {
+			r.fail(pick(strings.HasSuffix(fault.Field, "client"), "ICUS", "SAFE"), "%s: %s.", fault.Field, fault.Problem)
+		}
+	}
 	return r.in, r.faults, r.err
 }
 

@@ -19,6 +19,8 @@ type Export struct {
 	Since uint64
 	// Follow goes on as blocks become final.
 	Follow bool
+	// Show, unless it is nil, gives each receipt the desk's own names.
+	Show func(*receipt.Receipt) *receipt.Receipt
 }
 
 // A Sink takes exported movements. A Table is one.
@@ -95,6 +97,8 @@ func (e Export) Events(ctx context.Context, c *client.Client, signer instruction
 		for i, outcome := range page.Outcomes {
 			if outcome.Receipt == nil {
 				continue
+			} else if e.Show != nil {
+				outcome.Receipt = e.Show(outcome.Receipt)
 			}
 			moved, supplied := Describe(outcome, signer.Member, calendar)
 			event := Event{outcome.Receipt, ID{signer.Member, outcome.Number, maxLegs, marks[i]}, unread(moved, marks[i]), unread(supplied, marks[i])}

@@ -36,6 +36,9 @@ type Loss struct {
 // Losses compares a desk's own receipts and exports with its proven history after a restart. Heights don't matter: what both
 // chains settled is not lost, and nor is what has been sent again since.
 type Losses struct {
+	// Show is as in Export. An export may be from before the desk had such names.
+	Show func(*receipt.Receipt) *receipt.Receipt
+
 	verifier *receipt.Verifier
 	member   uint64
 	// common is the last height of which the desk's records can't have lost anything.
@@ -201,8 +204,14 @@ func (l *Losses) Find(ctx context.Context, c *client.Client, signer instruction.
 			since = min(since, o.BusinessDate())
 			l.bearOut(factOfOutcome(&o.Instruction, o.Outcome, o.Progress), o.Time)
 			moved, supplied := Describe(o, l.member, calendar)
-			for _, m := range slices.Concat(moved, supplied) {
-				l.bearOut(factOfMovement(&m), milliseconds(m.Time))
+			shown := moved
+			if l.Show != nil {
+				shown = MovementsOf(l.Show(o.Receipt), l.member)
+			}
+			for i, m := range slices.Concat(moved, supplied) {
+				if l.bearOut(factOfMovement(&m), milliseconds(m.Time)); i < len(shown) && shown[i].Account != m.Account {
+					l.bearOut(factOfMovement(&shown[i]), milliseconds(m.Time))
+				}
 			}
 			for _, ref := range []string{o.Instruction.Ref, harmless(o.Instruction.Ref)} {
 				name := fact{sender: o.Instruction.Sender(), ref: ref}

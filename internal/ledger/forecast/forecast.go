@@ -205,14 +205,14 @@ func (f *Forecast) addClaims(t *trade, side int, quantity uint64, owedSince, unt
 	}
 }
 
-// pay has one side pay the other. A claim that is yet to be raised goes by the sharing of cash as it is now.
+// pay has one side pay the other. What is yet to be raised, matched or approved goes by the sharing of cash as it is now.
 func (f *Forecast) pay(t *trade, payer int, currency string, amount uint64, at int64, isClaim bool) {
 	for side, isOurs := range t.ours {
 		if !isOurs || amount == 0 {
 			continue
 		}
 		account, column := cmp.Or(f.member.Name(t.Cash[side]), t.account(side)), tradesIn
-		if isClaim && t.Kind != instruction.Claim {
+		if isClaim && t.Kind != instruction.Claim || t.Step == instruction.Unmatched || t.Step == instruction.AwaitingApproval && t.Kind.IsTrade() && t.ISIN != "" {
 			account = f.member.CashAccount(t.account(side))
 		}
 		if !t.isFirm {

@@ -58,6 +58,28 @@ type MemberKey struct {
 	Signing Seed
 }
 
+// AliasKey holds the secret that conceals a member's clients' names. It signs nothing.
+type AliasKey struct {
+	Member uint64
+	Secret Seed
+}
+
+func (k AliasKey) file() keyFile {
+	return keyFile{Kind: aliasKind, Member: &k.Member, Aliases: hex.EncodeToString(k.Secret[:])}
+}
+
+// ReadAliasKey fails if other users have access to the file.
+func ReadAliasKey(path string) (AliasKey, error) {
+	return readKey(path, func(text []byte) (key AliasKey, _ error) {
+		file, err := parseKeyFile(text, aliasKind)
+		if err != nil || file.Member == nil {
+			return key, errors.New("not a key file made by `tidewater keygen aliases`")
+		}
+		key.Member, err = *file.Member, key.Secret.parse("alias_secret", file.Aliases)
+		return key, err
+	})
+}
+
 // ObserverKey holds the secret with which an observer proves itself to relays and desks.
 type ObserverKey struct{ Network Seed }
 
@@ -68,6 +90,7 @@ func (k ObserverKey) Public() genesis.Key { return genesis.Key(k.Network.Ed25519
 type LinkKey struct{ Network Seed }
 
 const (
+	aliasKind     = "aliases"
 	linkKind      = "link"
 	observerKind  = "observer"
 	validatorKind = "validator"
@@ -83,6 +106,7 @@ type keyFile struct {
 	Signing   string       `json:"signing_secret,omitempty"`
 	Vote      string       `json:"vote_secret,omitempty"`
 	Network   string       `json:"network_secret,omitempty"`
+	Aliases   string       `json:"alias_secret,omitempty"`
 }
 
 // ReadValidatorKey reads a validator's key file. It fails if other users have access to the file.
@@ -221,5 +245,5 @@ func (s *Seed) parse(field, text string) error {
 // IsKey reports whether some text is that of a plain key file, of any kind.
 func IsKey(text []byte) bool {
 	var file keyFile
-	return json.Unmarshal(text, &file) == nil && file.Signing+file.Network != ""
+	return json.Unmarshal(text, &file) == nil && file.Signing+file.Network+file.Aliases != ""
 }
