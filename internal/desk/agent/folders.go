@@ -56,7 +56,7 @@ func (f *Folders) path(names ...string) string {
 func nameOf(p Payment) string { return hex.EncodeToString(p.ID[:]) }
 
 func (f *Folders) staged(p Payment) string   { return f.path("outbox", "."+nameOf(p)+".staged") }
-func (f *Folders) copyOf(p Payment) string   { return f.path("sent", nameOf(p)+".pacs.009.xml") }
+func (f *Folders) copyOf(id string) string   { return f.path("sent", id+".pacs.009.xml") }
 func (f *Folders) answerTo(id string) string { return f.path("sent", id+".pacs.002.xml") }
 
 // Prepare stages the message.
@@ -67,7 +67,7 @@ func (f *Folders) Prepare(_ context.Context, p Payment) error {
 		}
 	}
 	defer f.takeTurn(p)()
-	if _, err := os.Stat(f.copyOf(p)); !errors.Is(err, fs.ErrNotExist) {
+	if _, err := os.Stat(f.copyOf(nameOf(p))); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return durable.Publish(f.staged(p), creditTransfer(p, f.banks[p.Payer], f.banks[p.Payee], time.Now()))
@@ -102,10 +102,13 @@ func (f *Folders) send(p Payment) error {
 	defer f.takeTurn(p)()
 	message, err := os.ReadFile(f.staged(p))
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil
+		if _, err = os.Stat(f.copyOf(nameOf(p))); errors.Is(err, fs.ErrNotExist) { // It started in folders that have been lost.
+			err = durable.WriteFile(f.copyOf(nameOf(p)), nil)
+		}
+		return err
 	}
 	if err == nil {
-		err = durable.WriteFile(f.copyOf(p), message)
+		err = durable.WriteFile(f.copyOf(nameOf(p)), message)
 	}
 	if err == nil {
 		err = os.Rename(f.staged(p), f.path("outbox", nameOf(p)+".pacs.009.xml"))
@@ -158,7 +161,7 @@ type report struct {
 	answers []answer
 }
 
-// readInbox files the final answers. A file stays, with a complaint, if it can't be read or contradicts another.
+// readInbox files the final answers. A file stays, with a complaint, if it can't be read, contradicts another or is for someone else.
 func (f *Folders) readInbox() {
 	files, err := os.ReadDir(f.path("inbox"))
 	f.complain("", err)
@@ -210,6 +213,9 @@ func (f *Folders) file(a answer, isContradicted bool) (isNew bool, _ error) {
 		return false, nil
 	case isContradicted:
 		return false, fmt.Errorf("the inbox says both that %s is paid and that it is rejected: take out what is false", a.id)
+	}
+	if _, err := os.Stat(f.copyOf(a.id)); err != nil {
+		return false, fmt.Errorf("it answers %s, which this agent is not known to have sent: %w", a.id, err)
 	}
 	return true, durable.WriteFile(f.answerTo(a.id), a.encode())
 }

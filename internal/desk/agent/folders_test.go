@@ -24,6 +24,7 @@ func reopen(directory string) *Folders {
 func fate(f *Folders) string {
 	ctx, cancel := context.WithCancel(context.Background())
 	cancel()
+	must.Do(f.send(payment))
 	f.readInbox()
 	if err := f.Pay(ctx, payment); errors.Is(err, context.Canceled) {
 		return "unknown"
@@ -44,7 +45,7 @@ func takeOutbox(f *Folders) (taken int) {
 func TestAMessageIsSentOnceWhereverTheAgentIsKilled(t *testing.T) {
 	for name, crash := range map[string]func(*Folders){
 		"staged": func(*Folders) {},
-		"copied": func(f *Folders) { must.Do(os.Link(f.staged(payment), f.copyOf(payment))) },
+		"copied": func(f *Folders) { must.Do(os.Link(f.staged(payment), f.copyOf(nameOf(payment)))) },
 		"sent":   func(f *Folders) { fate(f) },
 	} {
 		f := reopen(t.TempDir())
@@ -80,6 +81,13 @@ func TestOnlyAClearAndFinalAnswerDecides(t *testing.T) {
 	because := func(code string) string {
 		return strings.Replace(rejected, "</TxSts>", "</TxSts><StsRsnInf><Rsn><Cd>"+code+"</Cd></Rsn></StsRsnInf>", 1)
 	}
+	const other = "0123456789abcdef0123456789abcdef"
+	group := func(id, says string) string {
+		return "<OrgnlGrpInfAndSts><OrgnlMsgId>" + id + "</OrgnlMsgId>" + says + "</OrgnlGrpInfAndSts>"
+	}
+	under := func(groups, report string) []string {
+		return []string{strings.Replace(report, "<TxInfAndSts>", strings.ReplaceAll(groups, "ID", nameOf(payment))+"<TxInfAndSts>", 1)}
+	}
 	for name, c := range map[string]struct {
 		inbox []string
 		want  string
@@ -96,6 +104,17 @@ func TestOnlyAClearAndFinalAnswerDecides(t *testing.T) {
 		"no message":    {[]string{"", "<a/>", "\x00"}, "unknown", 3},
 		"oversized":     {[]string{paid + strings.Repeat(" ", maxReportSize)}, "unknown", 1},
 		"another's":     {[]string{strings.Replace(paid, nameOf(payment), "X-1", 1)}, "unknown", 1},
+
+		"never sent":              {[]string{strings.Replace(paid, nameOf(payment), other, 1)}, "unknown", 1},
+		"its group agrees":        {under(group("ID", "<OrgnlMsgNmId>pacs.009.001.08</OrgnlMsgNmId><GrpSts>ACCC</GrpSts>"), paid), "paid", 0},
+		"its group is paid":       {under(group("ID", "<GrpSts>ACSC</GrpSts>"), rejected), "unknown", 1},
+		"its group is rejected":   {under(group("ID", "<GrpSts>RJCT</GrpSts>"), paid), "unknown", 1},
+		"its group is a repeat":   {under(group("ID", "<StsRsnInf><Rsn><Prtry>E004</Prtry></Rsn></StsRsnInf>"), rejected), "unknown", 1},
+		"one of two is a repeat":  {under(group(other, "")+group("ID", "<StsRsnInf><Rsn><Cd>DU01</Cd></Rsn></StsRsnInf>"), rejected), "unknown", 1},
+		"a group beside a status": {under(group("ID", "<GrpSts>ACSC</GrpSts>")+group(other, ""), strings.Replace(ofTransaction("PDNG"), nameOf(payment), other, 1)), "paid", 0},
+		"of a return":             {under(group("R-1", "<OrgnlMsgNmId>pacs.004.001.09</OrgnlMsgNmId>"), rejected), "unknown", 1},
+		"of an enquiry":           {[]string{ofTransaction("RJCT</TxSts><OrgnlGrpInf><OrgnlMsgNmId>pacs.028</OrgnlMsgNmId></OrgnlGrpInf><TxSts>RJCT")}, "unknown", 1},
+		"two codes":               {[]string{ofTransaction("ACSC</TxSts><TxSts>RJCT")}, "unknown", 1},
 	} {
 		f := reopen(t.TempDir())
 		for i, text := range c.inbox {

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"regexp"
 	"slices"
@@ -79,8 +80,10 @@ type status struct {
 	ItsMessage     string   `xml:"OrgnlGrpInf>OrgnlMsgId"`
 	Instruction    string   `xml:"OrgnlInstrId"`
 	UETR           string   `xml:"OrgnlUETR"`
-	OfGroup        string   `xml:"GrpSts"`
-	OfTransaction  string   `xml:"TxSts"`
+	Kinds          []string `xml:"OrgnlMsgNmId"`
+	ItsKinds       []string `xml:"OrgnlGrpInf>OrgnlMsgNmId"`
+	OfGroup        []string `xml:"GrpSts"`
+	OfTransaction  []string `xml:"TxSts"`
 	Codes          []string `xml:"StsRsnInf>Rsn>Cd"`
 	ProprietaryWhy []string `xml:"StsRsnInf>Rsn>Prtry"`
 }
@@ -119,24 +122,59 @@ func readAnswers(text []byte) (answers []answer, err error) {
 	} else if found != 1 {
 		return nil, errors.New("it is not one pacs.002")
 	}
-	statuses := document.Transactions
-	if len(statuses) == 0 {
-		statuses = document.Groups
-	}
-	for _, s := range statuses {
-		if len(document.Transactions) == 1 && len(document.Groups) == 1 {
-			group := document.Groups[0]
-			s.Message, s.OfGroup, s.Codes = group.Message, group.OfGroup, append(s.Codes, group.Codes...)
-		}
-		if a, isFinal, err := s.answer(); err != nil {
+	isPaid := map[string]bool{}
+	for _, s := range joinGroups(document.Groups, document.Transactions) {
+		a, isFinal, err := s.answer()
+		if earlier, isRepeat := isPaid[a.id]; err != nil {
 			return nil, err
-		} else if isFinal && slices.ContainsFunc(answers, func(b answer) bool { return b.id == a.id && b.isPaid != a.isPaid }) {
+		} else if isFinal && isRepeat && earlier != a.isPaid {
 			return nil, fmt.Errorf("it says both that %s is paid and that it is rejected", a.id)
 		} else if isFinal {
-			answers = append(answers, a)
+			answers, isPaid[a.id] = append(answers, a), a.isPaid
 		}
 	}
 	return answers, nil
+}
+
+// joinGroups adds to each transaction's status what its message's says. A message with no such status stands for itself.
+func joinGroups(groups, transactions []status) (statuses []status) {
+	byName, isJoined := map[string]status{}, map[string]bool{}
+	for _, g := range groups {
+		byName[plainName(g.Message)] = g.with(byName[plainName(g.Message)])
+	}
+	for _, s := range transactions {
+		names := []string{s.ItsMessage, s.UETR, s.Instruction}
+		if len(groups) == 1 {
+			s.Message, names = groups[0].Message, []string{groups[0].Message}
+		}
+		for _, name := range names {
+			if g, exists := byName[plainName(name)]; exists {
+				s, isJoined[plainName(name)] = s.with(g), true
+			}
+		}
+		statuses = append(statuses, s)
+	}
+	for _, name := range slices.Sorted(maps.Keys(byName)) {
+		if !isJoined[name] {
+			statuses = append(statuses, byName[name])
+		}
+	}
+	return statuses
+}
+
+func (s status) with(group status) status {
+	s.Kinds, s.OfGroup = distinct(s.Kinds, group.Kinds), distinct(s.OfGroup, group.OfGroup)
+	s.Codes, s.ProprietaryWhy = distinct(s.Codes, group.Codes), distinct(s.ProprietaryWhy, group.ProprietaryWhy)
+	return s
+}
+
+// distinct returns the words in some texts, each once.
+func distinct(texts ...[]string) []string {
+	return slices.Compact(slices.Sorted(strings.FieldsSeq(strings.Join(slices.Concat(texts...), " "))))
+}
+
+func plainName(name string) string {
+	return strings.ToLower(strings.ReplaceAll(strings.TrimSpace(name), "-", ""))
 }
 
 var (
@@ -145,22 +183,30 @@ var (
 	duplicates = []string{"AM05", "DUPL", "DU01", "DU02", "DU03", "DU04", "DU05", "RF01", "E004", "E015"}
 )
 
+// fates has the final codes. Any other leaves a payment open.
+var fates = map[string]string{"ACSC": "paid", "ACCC": "paid", "RJCT": "rejected"}
+
 func (s status) answer() (a answer, isFinal bool, _ error) {
-	for _, name := range []string{strings.ReplaceAll(s.UETR, "-", ""), s.Instruction, s.ItsMessage, s.Message} {
-		if name = strings.ToLower(strings.TrimSpace(name)); isID.MatchString(name) && a.id != "" && a.id != name {
+	for _, name := range []string{s.UETR, s.Instruction, s.ItsMessage, s.Message} {
+		if name = plainName(name); isID.MatchString(name) && a.id != "" && a.id != name {
 			return a, false, fmt.Errorf("one status names both %s and %s", a.id, name)
 		} else if isID.MatchString(name) {
 			a.id = name
 		}
 	}
-	reasons := strings.Fields(strings.Join(slices.Concat(s.Codes, s.ProprietaryWhy), " "))
-	switch code := strings.TrimSpace(cmp.Or(s.OfTransaction, s.OfGroup)); {
+	// A group that is not final, as when some of it is paid, leaves the word to its transactions.
+	codes := distinct(s.OfTransaction, slices.DeleteFunc(distinct(s.OfGroup), func(code string) bool { return fates[code] == "" }))
+	fate, reasons := fates[cmp.Or(codes...)], distinct(s.Codes, s.ProprietaryWhy)
+	switch kinds := distinct(s.Kinds, s.ItsKinds); {
 	case a.id == "":
 		return a, false, errors.New("a status has no OrgnlUETR, OrgnlInstrId or OrgnlMsgId of this agent's")
-	case code == "RJCT" && slices.ContainsFunc(reasons, func(reason string) bool { return slices.Contains(duplicates, reason) }):
+	case slices.ContainsFunc(kinds, func(kind string) bool { return !strings.HasPrefix(strings.ToLower(kind), "pacs.009") }):
+		return a, false, fmt.Errorf("it answers %.40q, and not the pacs.009 %s", kinds, a.id) // A return or an enquiry has the same UETR.
+	case slices.ContainsFunc(codes, func(code string) bool { return fates[code] != fate }):
+		return a, false, fmt.Errorf("it gives %s the statuses %.4q", a.id, codes)
+	case fate == "rejected" && slices.ContainsFunc(reasons, func(reason string) bool { return slices.Contains(duplicates, reason) }):
 		return a, false, fmt.Errorf("%s is rejected as a duplicate, which doesn't say whether it has been paid", a.id)
-	default:
-		a.isPaid, a.reasons = code == "ACSC" || code == "ACCC", strings.Join(reasons, " ")
-		return a, a.isPaid || code == "RJCT", nil
 	}
+	a.isPaid, a.reasons = fate == "paid", strings.Join(reasons, " ")
+	return a, fate != "", nil
 }
