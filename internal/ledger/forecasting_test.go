@@ -6,6 +6,7 @@ import (
 	"math/big"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
@@ -92,6 +93,12 @@ func (m *richMarket) draw(now int64) []instruction.Instruction {
 		trade.Schedule.Repo = instruction.Repo{Due: m.later(max(now, trade.Schedule.Due)), Amount: trade.Amount + 77}
 	}
 	switch choice := m.IntN(100); {
+	case choice < 8 && trade.From != trade.To:
+		trade.Kind, trade.Currency, trade.Amount, trade.Schedule.Repo, trade.Schedule.Traded = instruction.DeliverFree, "", 0, instruction.Repo{}, 1
+		trade = ledgertest.Locked(trade, 3)
+		other := trade
+		other.Kind = instruction.ReceiveFree
+		return []in{trade, other}
 	case choice < 40:
 		trade.Kind, trade.Schedule.Traded = instruction.Deliver, 1
 		other := trade
@@ -142,7 +149,7 @@ func (m *richMarket) cash(member uint64) map[string]*big.Int {
 }
 
 func TestWithoutNewInstructionsOrFailsTheForecastIsEachClosingBalance(t *testing.T) {
-	seen := map[string]int{}
+	seen := map[string]int{"repaid for 3": 0, "repaid for lock": 0}
 	for seed := range uint64(250) {
 		m := newRichMarket(seed)
 		for range 1 + m.IntN(12) {
@@ -175,7 +182,9 @@ func TestWithoutNewInstructionsOrFailsTheForecastIsEachClosingBalance(t *testing
 								seen[name] += figure.Sign()
 							}
 						}
-						seen["repaid pledges"] += len(day.Account) / len("A~pledge~3")
+						if _, holder, isSetAside := strings.Cut(day.Account, "~pledge~"); isSetAside {
+							seen["repaid for "+holder]++
+						}
 					}
 				}
 				for account, balance := range m.cash(member) {

@@ -115,7 +115,7 @@ func (f *Forecast) AddTrade(open *state.OpenTrade) {
 		isOwn := t.Sender() == f.member.ID // Anyone can allege a trade.
 		t.ours = [2]bool{isOwn && !t.Kind.Receives(), isOwn && t.Kind.Receives()}
 	}
-	t.isFirm = open.Progress.Held == 0 && open.Step != instruction.Unmatched && open.Step != instruction.AwaitingApproval && !open.MayNotSettle && t.Lock == nil
+	t.isFirm = open.Progress.Held == 0 && open.Step != instruction.Unmatched && open.Step != instruction.AwaitingApproval && !open.MayNotSettle
 	if open.SellersBody != nil {
 		var seller instruction.Instruction
 		_ = seller.ParseValidBody(open.SellersBody)
@@ -130,6 +130,9 @@ func (f *Forecast) AddTrade(open *state.OpenTrade) {
 		if at = f.settlement(t.Schedule.Due, t.Kind.IsTrade()); at <= open.Lapse {
 			f.pay(&t, from, t.Currency, t.Amount, at, false)
 		}
+		return
+	case t.Lock != nil:
+		f.addLock(&t)
 		return
 	case !open.Progress.Closing:
 		if at = f.settlement(t.Schedule.Due, t.Amount > 0); !f.addOpening(&t, at) {
@@ -164,6 +167,26 @@ func (f *Forecast) addOpening(t *trade, at int64) bool {
 	f.pay(t, to, t.Currency, t.Amount-t.Progress.Total.Amount, at, false)
 	f.deliver(t, from, left, at)
 	return true
+}
+
+// addLock takes a trade that is paid outside. Only an instruction ends a lock, so its bonds stay in the seller's vault, and claims
+// pass the coupons on. The buyer gets the same if they are delivered.
+func (f *Forecast) addLock(t *trade) {
+	if t.Step != instruction.Locked && t.Step != instruction.BeingPaid {
+		at := f.settlement(t.Schedule.Due, false)
+		if at > t.Lapse || f.repaymentBy(t.ISIN, at) != nil {
+			f.addOpening(t, at)
+			return
+		}
+		locking := *t
+		locking.To, locking.ours[to] = t.From.Locked(), t.ours[from]
+		f.deliver(&locking, from, t.Quantity, at)
+	}
+	until := int64(math.MaxInt64)
+	if repayment := f.repaymentBy(t.ISIN, until); repayment != nil {
+		until = repayment.Due
+	}
+	f.addClaims(t, from, t.Quantity, max(f.calendar.Start(t.FirstDue), f.now), until)
 }
 
 // addClosing takes a repo that has opened by some time.
