@@ -225,7 +225,9 @@ func writeTrade(table io.Writer, calendar genesis.Calendar, member uint64, t cli
 	if in.Amount > 0 {
 		amount = instruction.FormatAmount(in.Currency, in.Amount)
 	}
-	if in.Kind.IsPayout() {
+	if in.Lock != nil {
+		in.Currency, amount = in.Lock.Currency, instruction.FormatAmount(in.Lock.Currency, in.Lock.Amount)+" outside"
+	} else if in.Kind.IsPayout() {
 		quantity, amount = "", amount+" per "+quantity
 	} else if in.Kind == instruction.Sweep {
 		amount = "all but " + instruction.FormatAmount(in.Currency, in.Amount)
@@ -289,6 +291,8 @@ func awaited(calendar genesis.Calendar, member uint64, t client.OpenTrade) (text
 		text = fmt.Sprintf("the next business day (%v)", t.Step)
 	case t.Step == instruction.Paying:
 		text = "the last holder to be paid"
+	case t.Step == instruction.Locked || t.Step == instruction.BeingPaid:
+		text = fmt.Sprintf("member %d, its agent (%v)", in.Lock.Agent, t.Step)
 	default:
 		text = "cash from " + who
 	}
