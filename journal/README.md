@@ -902,6 +902,10 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1185](bugs/bug-1185-every-batcher-censors.md) | rows were late while every batcher censored | mended, but for what 298 to 300 list |
 | [1186](bugs/bug-1186-the-audit-let-an-open-trade-expire.md) | the audit let an open trade end as expired | mended |
 | [1130](bugs/bug-1130-a-damaged-note-barred-a-relay.md) | a damaged note of its first build barred a relay | mended |
+| [1200](bugs/bug-1200-unclear-answers-returned-the-bonds.md) | an unclear pacs.002 returned the bonds | mended |
+| [1201](bugs/bug-1201-serve-signed-made-up-hashes.md) | serve signed a lock with made-up hashes | mended |
+| [1202](bugs/bug-1202-the-forecast-left-out-a-locks-claims.md) | the forecast left out a lock's claims | mended |
+| [1203](bugs/bug-1203-a-lock-waited-for-cash-from-both.md) | a locked trade was listed as waiting for "cash from both" | mended |
 
 | What no design can mend | |
 |---|---|

@@ -56,7 +56,7 @@ It may be killed at any moment. Back up DIR/secrets.key, which it makes at its f
 	flags.StringVar(&a.accounts, "accounts", "", "the CSV `FILE` of members' accounts in the other system")
 	flags.StringVar(&a.network, "cash-genesis", "", "pay on the Tidewater network with this genesis `FILE`, which has its addresses.csv beside it")
 	flags.StringVar(&a.folders, "folders", "", "pay by a pacs.009 in `DIR`/outbox, and read the pacs.002 in DIR/inbox")
-	flags.StringVar(&a.listen, "listen", "127.0.0.1:7410", "serve /hashes and /health, in plain HTTP, at this `HOST:PORT`")
+	flags.StringVar(&a.listen, "listen", "127.0.0.1:7411", "serve /hashes and /health, in plain HTTP, at this `HOST:PORT`")
 	flags.DurationVar(&a.options.Patience, "patience", time.Minute, "log an error, and be unhealthy, once a lock has been open so long")
 	a.addFlags(command)
 	cli.Require(command, "accounts")

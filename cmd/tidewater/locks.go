@@ -55,6 +55,8 @@ func (o *outsidePayment) apply(command *cobra.Command, s *submission, in *instru
 	return client.AskAgent(ctx, o.url, &signed)
 }
 
+var errNoHashes = errors.New("a line with an agent has no deliver_hash and return_hash: give those, or --agent-url")
+
 // askAgent gives a file's locks the hashes that it leaves out.
 func (f *fileSubmission) askAgent(ctx context.Context, lines []bulk.Line) error {
 	var sides []*instruction.Instruction
@@ -64,7 +66,7 @@ func (f *fileSubmission) askAgent(ctx context.Context, lines []bulk.Line) error 
 		}
 	}
 	if len(sides) > 0 && f.agentURL == "" {
-		return errors.New("a line with an agent has no deliver_hash and return_hash: give those, or --agent-url")
+		return errNoHashes
 	}
 	ctx, cancel := context.WithTimeout(ctx, f.timeout)
 	defer cancel()

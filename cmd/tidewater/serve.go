@@ -73,6 +73,7 @@ killed at any moment: send the same request again, and nothing settles twice.`,
 	flags.StringVar(&certificate, "tls-cert", "", "serve HTTPS with the certificate in this PEM `FILE`")
 	flags.StringVar(&tlsKey, "tls-key", "", "that certificate's key `FILE`")
 	flags.DurationVar(&s.life, "expires-in", client.DefaultLife, "instructions that reach no block by then are expired, and those without dates or waiting lapse then")
+	flags.StringVar(&s.agentURL, "agent-url", "", agentURLUsage)
 	s.addDispatchKey(command)
 	s.addFlags(command)
 	flags.MarkHidden("json")
@@ -84,9 +85,10 @@ killed at any moment: send the same request again, and nothing settles twice.`,
 // A deskService answers each call with the code of the command that does the same.
 type deskService struct {
 	desk
-	life    time.Duration
-	signers []instruction.Signer
-	client  *client.Client
+	life     time.Duration
+	agentURL string
+	signers  []instruction.Signer
+	client   *client.Client
 }
 
 func (s *deskService) calls() []service.Call {
@@ -135,7 +137,12 @@ func (s *deskService) submit(x *service.Exchange) error {
 	} else if err != nil {
 		return service.Invalid(fmt.Errorf("nothing was sent, since the list has faults:\n%w", err))
 	}
-	f := fileSubmission{desk: s.desk, signer: s.signers[0], options: bulk.Options{Life: s.life, Progress: func(int) {}}}
+	f := fileSubmission{desk: s.desk, signer: s.signers[0], agentURL: s.agentURL, options: bulk.Options{Life: s.life, Progress: func(int) {}}}
+	if err := f.askAgent(ctx, lines); errors.Is(err, errNoHashes) {
+		return service.Invalid(fmt.Errorf("nothing was sent: %w", err))
+	} else if err != nil {
+		return fmt.Errorf("nothing was sent: %w", err)
+	}
 	if err := f.prepare(ctx, s.client, lines); err != nil {
 		return err
 	}

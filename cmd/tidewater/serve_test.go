@@ -7,15 +7,18 @@ import (
 	"io"
 	"maps"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/cli/clitest"
 	"github.com/tidewater-clearing/tidewater/internal/desk/service"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api/apitest"
@@ -155,6 +158,25 @@ func TestTheServiceRefusesBadInputAndMovesNothing(t *testing.T) {
 	expect("serve --key 1.key --credential short", "", "open to every user")
 	must.Succeed(t, os.Chmod("short", 0o600))
 	expect("serve --key 1.key --credential short", "", "32 to 512")
+}
+
+func TestTheServiceSignsOnlyHashesThatAnAgentHasGiven(t *testing.T) {
+	openDesk(t)
+	var isUp atomic.Bool
+	hashes := instruction.Hashes{Delivers: instruction.Hash{0xaa}, Returns: instruction.Hash{0xbb}}
+	agent := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		if isUp.Load() {
+			must.Do(json.NewEncoder(w).Encode([]instruction.Hashes{hashes}))
+		}
+	}))
+	defer agent.Close()
+	side := strings.Replace(jsonTransfer("A", `,"quantity":5,"common_ref":"C","agent":3,"outside_currency":"USD","outside_amount":150`), "FOP", "DELIVER_FREE", 1)
+	startService(t, ".", "--key 1.key").expect("/v1/instructions", "["+side+"]", 400, "--agent-url")
+	c := startService(t, ".", "--key 1.key --agent-url "+agent.URL)
+	c.expect("/v1/instructions", "["+side+"]", 503, "nothing was sent")
+	isUp.Store(true)
+	c.expect("/v1/instructions", "["+side+"]", 200, `"unknown":0`)
+	c.expect("/v1/status?ref=A", "", 200, hashes.Returns.String())
 }
 
 func TestInAStallTheServiceSaysToSendAgain(t *testing.T) {
