@@ -15,3 +15,5 @@ So a node reads its final layer, and desks take it as any other listing, on the 
 | 38,392 rows over 20,000 accounts, in five pages | 9.0 to 10.7 s | 102 MB |
 
 **Next.** Each page reads the whole book again, and a listing lasts 32 s. To keep the sums between pages would end that limit, at the cost of a node's memory for each caller.
+
+**On a running network** of four validators with days of 20 s, with 3,000 random trades and repos and a coupon, all 15 forecast closing balances of three members equalled those of their proven statements. That was one run.

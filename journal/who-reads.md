@@ -29,3 +29,5 @@ The stake table carries who is approved, and the one function that picks relays 
 | Output | Receipts and rows are given names before they are printed | Replacing text in the output, which would change refs, and break proofs and escaping |
 
 An older account of the same name as a new alias would have been added into one line of a statement. So the mapping is one to one, and such an account reads `plain:NAME`.
+
+**Figures.** To show a side with an account and two clients takes 7.5 µs. 100,000 transfers into 5,000 aliased accounts, through `serve` and the Python program, took 8.8, 10.7 and 8.5 s on ten busy cores. Each had two movements to book, where those of [the service's runs](serve.md) had one, so the aliases' own share is not known. No node's file had a name.

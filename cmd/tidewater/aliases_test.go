@@ -127,3 +127,20 @@ func TestAliasesBesideTheGenesisFileApplyWithoutAFlag(t *testing.T) {
 	must.Succeed(t, os.Remove("aliases.key"))
 	expect("open --key 1.key --ref O-2 --account 1/FUND", "", "aliases.key")
 }
+
+func TestAnAgentPaysForATradeFromAnAccountWithAnAlias(t *testing.T) {
+	t.Parallel()
+	s := newOutsideSale(t, "--cash-genesis=cash/genesis.json")
+	succeed := func(line string) string { return clitest.Self.Succeed(t, s.dir, line) }
+	const seller, bond = " --genesis bonds/genesis.json --key bonds/members/2.key --aliases 2.toml", " --isin " + devnetBond + " --quantity 10"
+	succeed("keygen aliases --plain --member 2 --out 2.key")
+	clitest.WriteText(t, s.dir, "2.toml", "key = '2.key'\nplain = ['1']\n")
+	succeed("open --ref O --account 2/FUND" + seller)
+	succeed("transfer --ref F --from 2/1 --to 2/FUND" + bond + seller)
+	terms := bond + " --to 4/1 --currency USD --amount 1.50 --common-ref DEAL --agent 3 --agent-url " + s.url
+	succeed("deliver --ref S --no-wait --from 2/FUND" + terms + seller)
+	succeed("receive --ref B --genesis bonds/genesis.json --key bonds/members/4.key --from " + strings.Fields(succeed("alias 2/FUND --aliases 2.toml"))[1] + terms)
+	if rows := succeed("export" + seller); !strings.Contains(rows, ",FUND~pledge~lock,"+devnetBond+",-10,") {
+		t.Error(rows)
+	}
+}
