@@ -73,6 +73,9 @@ func (e *execution) checkpointStep() (takes, vouches bool) {
 func (r *Replica) followCheckpoints(e *execution) error {
 	c := &e.commitment
 	if e.block.Height == r.network.Origin.Height+1 {
+		if !e.replayed { // The first checkpoint is made from the origin's, which is the whole ledger.
+			r.uncut.Store(c.last)
+		}
 		if err := c.vouchForBooks(); err != nil {
 			return err
 		}
