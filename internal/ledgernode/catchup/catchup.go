@@ -115,6 +115,8 @@ type syncSession struct {
 	*Service
 	began time.Time
 	from  uint64
+	// wasLive says that the ledger was only seconds behind as the session began.
+	wasLive bool
 	// goal is the highest height known to be final.
 	goal uint64
 	// progressAt is when a block or a piece that was next in line last arrived.
@@ -175,6 +177,7 @@ func (s *Service) Follow(now time.Time, network *chain.Network, relays []stake.I
 func (s *Service) Reach(now time.Time, height uint64) {
 	if s.session == nil && height > s.height() {
 		s.session = &syncSession{Service: s, began: now, from: s.height(), progressAt: now, blocks: newBlocks(s.height() + 1)}
+		s.session.wasLive = now.Sub(time.UnixMilli(int64(s.Replica.Final().Time))).Abs() < usualReturn
 		s.Logger.Info("catching up", "from", s.height(), "to", height)
 		s.server.behind.Store(true)
 		s.fetcher.replies = replyCount{}
@@ -194,10 +197,11 @@ func (s *Service) SlowDown(factor float64) { s.repairs.slowdown = min(factor, ma
 func (s *Service) Active() bool { return s.session != nil }
 
 // IsPressing reports whether catching up should go at the usual priority. A snapshot sync should, since it is little work,
-// and each second that it takes leaves another to replay. So should a return that has taken longer than usual.
+// and each second that it takes leaves another to replay. So should a return that has taken longer than usual, and a node that has
+// only fallen behind: with a quarter of its share of a core it would fall further.
 func (s *Service) IsPressing() bool {
 	session := s.session
-	return session != nil && (session.snapshot != nil && !session.snapshot.errand.Whole || session.progressAt.Sub(session.began) >= usualReturn)
+	return session != nil && (session.wasLive || session.snapshot != nil && !session.snapshot.errand.Whole || session.progressAt.Sub(session.began) >= usualReturn)
 }
 
 // IsSkipping reports whether the changes up to a checkpoint are on their way. To execute a block meanwhile would only hold them up.
