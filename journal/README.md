@@ -26,7 +26,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [fewer-batches](fewer-batches.md) | 32 batchers, shared forwarders, a door that bears overload, first proposers that name what they have yet to check, and a ceiling on floods |
 | [pace](pace.md) | Blocks that slow down on busy machines, by what relays say of their idle time |
 | [flat-trades](flat-trades.md) | Open trades in packed records, a tree of digits, and sums that are changed in the order of their memory |
-| [cheaper-rows](cheaper-rows.md) | What a row costs a ledger node, change by change |
+| [cheaper-rows](cheaper-rows.md) | Huge pages again, a quicker parser, no replay before a skip, and why a row still costs more than half |
 | [cost-of-version-4](cost-of-version-4.md) | The peak day before and after these fixes, and a small night |
 
 | The main job | |

@@ -6,7 +6,7 @@
 
 ## Hashing in pairs, built and taken out
 
-Without AVX-512 each leaf, node and ref went through `crypto/sha256` alone, which was 1.1 µs an instruction on a busy Xeon. Each round of the SHA extensions waits for the last, so `99b65acd` had `hashqueue` take two messages through them at once, in assembly of our own.
+It has since [come back](cheaper-rows.md). Without AVX-512 each leaf, node and ref went through `crypto/sha256` alone, which was 1.1 µs an instruction on a busy Xeon. Each round of the SHA extensions waits for the last, so `99b65acd` had `hashqueue` take two messages through them at once, in assembly of our own.
 One, two and three blocks took 57, 137 and 173 ns there, against 106, 157 and 213. We know of no Go library that does it.
 
 A [review](review-of-signatures.md) took it out, since it gains a ledger node **1 to 2% of its time** by itself. The least of 1,000 runs in turn gave 56, 106 and 153 ns, against the library's 101, 150 and 193, which is 1.26 to 1.8 times as long. In profiles of three real ledger nodes at 9,000 rows a second the assembly had 2.0 to 2.6% of the samples, and at 3,000 about 1%. The gain is computed from those two. The figures below were taken with it.

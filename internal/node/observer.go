@@ -24,6 +24,7 @@ type observerNode struct {
 }
 
 func runObserver(ctx context.Context, options Options) error {
+	options.prepareHeap()
 	for {
 		err := observe(ctx, options)
 		if paths := options.Home.Paths; errors.As(err, new(*receipt.UnconfirmedRestartError)) {
