@@ -36,13 +36,13 @@ On a crowded Xeon the same build varied by a quarter from minute to minute. So t
 | Members by a table and not a hash, a cell found once for its read and its write, and the ends of members' lists fetched ahead | 2% | 1% |
 | Finalizing no longer reads every body for cosigners' refs | | By the profile, 0.6% |
 
-**Huge pages** had been [taken out](bugs/bug-631-a-starting-ledger-node-cleared-4-gib.md), since Go cleared all of the 4 GiB that were allocated to mark them. Now they are marked in slabs of 8 MiB. Fresh memory costs about 2 ms a megabyte in these VMs, with huge pages or without, and a returning node's profile has three times as much `memclr` as before. We think that only moved there from other first touches, and did not show it.
+**Huge pages** had been [taken out](bugs/bug-631-a-starting-ledger-node-cleared-4-gib.md), since Go cleared all of the 4 GiB that were allocated to mark them. Now they are marked in slabs of 8 MiB. Fresh memory costs about 2 ms a megabyte in these VMs, with huge pages or without, and a returning node's profile has three times as much `memclr` as before. That has only moved there: loading the peak day's checkpoint took 0.59 to 0.74 s of a core with them and 0.81 to 0.92 without, in four runs each, and 20 MB more.
 
 **Hashing in pairs** had been [taken out for gaining 1 to 2%](serial-lane.md#hashing-in-pairs-built-and-taken-out) of a node that served many desks. At full size the queue's hashing was 8.3%, so it is back, unchanged.
 
 ## Returns
 
-- **A relay that has been away for 12 s no longer replays a peak's stored blocks as it opens.** It skipped to a peer's checkpoint just afterwards, so that was waste, beside its neighbours' live blocks. Loading alone takes 0.74 s of a core, and opening took 1.2 to 3.5 s at full size. We have no pair of runs for this alone. It led to [bug 1070](bugs/bug-1070-put-off-blocks-hid-a-fork.md).
+- **A relay that has been away for 12 s no longer replays a peak's stored blocks as it opens.** It skipped to a peer's checkpoint just afterwards, so that was waste, beside its neighbours' live blocks. Loading alone takes 0.7 s of a core, and opening took 1.2 to 3.5 s at full size. We have no pair of runs for this alone. It led to [bug 1070](bugs/bug-1070-put-off-blocks-hid-a-fork.md).
   The simulator's blocks are too small to be put off. With the limit at zero and no absence needed, and its judge counting such blocks as kept, 230 seeds broke no promise. A quick restart still comes up where it stopped.
 - **A node that has only fallen behind keeps its priority.** With 400 ms blocks, logs showed a live node entering catching up again and again, for up to 5 s each time, where its jobs had the background's. The gain is argued.
 - The origin's checkpoint is cut with the first block, and not eight heights later. We could measure no gain.
