@@ -18,12 +18,17 @@ import (
 )
 
 const (
-	// mostBusy is the share of its time that a machine aims to work. The rest is for a load that comes all at once, and for an outage.
-	mostBusy = 0.5
-	// mostBusyIdle takes its place while blocks are empty. No desk waits for those, and the whole load may be yet to come.
+	// A machine aims to work for a share of its time, and keeps the rest for a load that comes all at once, and for an outage.
+	// The share is mostBusy where the usual gap is up to shortGap, and falls to leastBusy at longGap. Machines that need a long
+	// gap on an ordinary day would be full in a peak, and have the least to gain by a shorter one.
+	mostBusy, leastBusy = 0.57, 0.42
+	shortGap, longGap   = 500 * time.Millisecond, time.Second
+	// The usual gap takes usualTime to rise halfway to the present one, so that a peak hardly moves it.
+	usualTime = 20 * time.Second
+	// mostBusyIdle is the share while blocks are empty. No desk waits for those, and the whole load may be yet to come.
 	mostBusyIdle = 0.3
 	// eased is the part of its need that a machine gets if it is among the slowest that an outage has left needed. It is
-	// then about 75% busy. So a need can be more than the longest gap.
+	// then half as busy again. So a need can be more than the longest gap.
 	eased = 0.54
 	// steepness turns an excess of work into a longer gap. Work falls at most in proportion as the gap grows, so
 	// anything under 2 settles, and doesn't swing.
@@ -49,6 +54,7 @@ type Gauge struct {
 
 	// need is the mean of its readings, or zero if that holds no block up.
 	mean, need, told time.Duration
+	usual            time.Duration
 	// offSince is since when there has been news to tell, or zero.
 	toldAt, offSince time.Time
 }
@@ -78,22 +84,38 @@ func (g *Gauge) Note(sample Sample, longest time.Duration) {
 	if first < 0 {
 		return
 	}
-	took, aim := time.Duration(0), mostBusyIdle
+	took, isLoaded := time.Duration(0), false
 	for _, later := range g.samples[first+1:] {
-		if took += later.Took; later.HadBatches {
-			aim = mostBusy
-		}
+		took, isLoaded = took+later.Took, isLoaded || later.HadBatches
 	}
-	gaps, length := time.Duration(last-first)/2, sample.At.Sub(g.samples[first].At)
-	busy := max(1-float64(sample.Idle-g.samples[first].Idle)/float64(length), 0)
-	need := min(scale(min(length/gaps, longest), math.Pow(busy/aim, steepness)), mostRest*took/gaps, scale(longest, 1/eased))
+	gaps, length, passed := time.Duration(last-first)/2, sample.At.Sub(g.samples[first].At), sample.At.Sub(g.samples[last-1].At)
+	gap, busy := min(length/gaps, longest), max(1-float64(sample.Idle-g.samples[first].Idle)/float64(length), 0)
+	if isLoaded && g.usual > 0 && gap > g.usual {
+		g.usual = approach(g.usual, gap, passed, usualTime)
+	} else {
+		g.usual = approach(cmp.Or(g.usual, longGap), gap, passed, halfLife)
+	}
+	aim := mostBusyIdle
+	if isLoaded {
+		aim = aimAt(g.usual)
+	}
+	need := min(scale(gap, math.Pow(busy/aim, steepness)), mostRest*took/gaps, scale(longest, 1/eased))
 	if busy < nearlyFull || need < g.mean {
-		need += scale(g.mean-need, math.Exp2(-float64(sample.At.Sub(g.samples[last-1].At))/float64(halfLife)))
+		need = approach(g.mean, need, passed, halfLife)
 	}
 	if g.mean, g.need = need, need; need <= took/gaps && need < longest { // No block could open sooner anyway.
 		g.need = 0
 	}
 	g.samples = g.samples[max(first-1, 0):]
+}
+
+func aimAt(usual time.Duration) float64 {
+	return mostBusy - (mostBusy-leastBusy)*float64(min(max(usual, shortGap), longGap)-shortGap)/float64(longGap-shortGap)
+}
+
+// approach returns where a value is after some time, if it moves halfway to its target in each halving.
+func approach(value, target, passed, halving time.Duration) time.Duration {
+	return target + scale(value-target, math.Exp2(-float64(passed)/float64(halving)))
 }
 
 func scale(length time.Duration, factor float64) time.Duration {

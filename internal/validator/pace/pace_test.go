@@ -51,9 +51,10 @@ func TestTheGapSettlesWhereTheMachineHasRoom(t *testing.T) {
 	for _, perBlock := range []time.Duration{200 * ms, 350 * ms, 600 * ms} {
 		for _, load := range []float64{0, 0.1, 0.25} {
 			m := machine{perBlock: perBlock, took: 600 * ms, load: load}
-			m.play(20 * time.Second)
+			m.play(5 * usualTime)
 			m.messages = 0
-			gaps, want := m.play(time.Minute), min(max(scale(perBlock, 1/(mostBusy-load)), m.took), mostRest*m.took, longest)
+			gaps := m.play(time.Minute)
+			want := min(max(scale(perBlock, 1/(aimAt(gaps[0])-load)), m.took), mostRest*m.took, longest)
 			if slices.Min(gaps) < scale(want, 0.85) || slices.Max(gaps) > scale(want, 1.2) || slices.Max(gaps) > scale(slices.Min(gaps), notable) || m.messages > 2 {
 				t.Errorf("%v a block beside %v: it sends %d messages, and the gaps are from %v to %v, not %v", perBlock, load, m.messages, slices.Min(gaps), slices.Max(gaps), want)
 			}
@@ -78,6 +79,15 @@ func TestAPeakLengthensTheGapAtOnceAndOnlyWhileItLasts(t *testing.T) {
 	m.load = 0
 	if gaps := m.play(5 * halfLife); gaps[len(gaps)-1] != m.took || m.Told() != 0 || !slices.IsSortedFunc(gaps, func(a, b time.Duration) int { return int(b - a) }) {
 		t.Errorf("afterwards they are %v", gaps)
+	}
+}
+
+func TestAMachineThatUsuallyHasShortGapsGoesFullerInAPeak(t *testing.T) {
+	m := machine{perBlock: 150 * ms, took: 450 * ms, load: 0.2}
+	m.play(time.Minute)
+	m.load = 0.33
+	if gaps := m.play(10 * time.Second); slices.Max(gaps) > 800*ms {
+		t.Errorf("in a peak the gaps are %v", gaps)
 	}
 }
 
