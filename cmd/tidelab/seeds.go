@@ -46,6 +46,7 @@ func newSeedsCommand() *cobra.Command {
 	flags.BoolVar(&options.Changes, "changes", false, "change stakes, validators, keys, parameters and the version during the faults")
 	flags.BoolVar(&options.Schedules, "schedules", true, "send trades that have dates, wait, are held and are netted")
 	flags.BoolVar(&options.Rivals, "rivals", false, "also hold up votes so that rival blocks are ratified, and empty validators' directories")
+	flags.BoolVar(&options.Short, "short", false, "give every network short blocks, which close early, and deputies")
 	flags.BoolVar(&options.Grey, "grey", false, "also have validators freeze for moments, lose packets, and lose single links")
 	flags.BoolVar(&options.Forgetful, "forgetful", false, "have the ledger remember few refs, and send refs in no order, voids and reservations")
 	flags.BoolVar(&options.CosignerRefs, "cosigner-refs", false, "with --forgetful, have cosigners sign under refs of their own")

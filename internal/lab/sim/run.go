@@ -69,6 +69,9 @@ type Options struct {
 	// Without bug 2's fix, 4 of its first 30 seeds stop for good. It is off by default, as Changes is. Turn it on after
 	// work on the waits of consensus. See journal/bugs/bug-2-closing-block-never-attested.md.
 	Rivals bool
+	// Short gives every network short blocks with deputies, which about one seed in ten of Liars draws by itself. It is off
+	// by default, as Changes is. Turn it on after work on early closing. See journal/review-of-early-closing.md.
+	Short bool
 	// Trace, if not nil, is told what happens, and with Messages every message.
 	Trace    io.Writer
 	Messages bool

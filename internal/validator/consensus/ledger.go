@@ -43,11 +43,9 @@ func (c *Core) Hear(report link.Report) {
 		l.final = report.Final.Height
 		c.learnFinal(report.Final)
 		if report.Fresh {
+			c.Unlink()
 			l.link(c.source)
-			c.proposer.selecting, c.changes.proposal.reached = selecting{}, nil
-			for _, block := range slices.Concat(c.height.candidates, c.height.validated) {
-				block.asked = false
-			}
+			c.changes.proposal.reached = nil
 		}
 	case link.Executed:
 		l.noteExecuted(report)
@@ -96,10 +94,13 @@ func (l *ledgerNode) link(source stake.Index) {
 
 func (l *ledgerNode) unlink() { *l = ledgerNode{view: l.view, out: l.out, final: l.final} }
 
-// Unlink says that the ledger node has gone.
+// Unlink says that the ledger node has gone. Its verdicts go with it, since they count only while its build is known.
 func (c *Core) Unlink() {
 	c.ledger.unlink()
 	c.proposer.selecting = selecting{}
+	for _, block := range slices.Concat(c.height.candidates, c.height.validated) {
+		block.asked, block.fit = false, false
+	}
 }
 
 func (l *ledgerNode) tell(notice link.Notice) {
