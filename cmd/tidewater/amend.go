@@ -162,7 +162,7 @@ func (p *proposal) warnOfTable(command *cobra.Command, now *epoch.Epoch, terms *
 		for _, amount := range stakes {
 			next.Validators = append(next.Validators, epoch.Validator{Stake: amount})
 		}
-		if ousted := slices.DeleteFunc(now.Canaries(), func(canary stake.Index) bool { return slices.Contains(next.Canaries(), canary) }); len(ousted) > 0 {
+		if ousted := now.OustedBy(&next); len(ousted) > 0 {
 			command.PrintErrf("warning: the validators %v would stop being canaries, and are not ready for this while they run a build that is not approved\n", ousted)
 		}
 	}

@@ -56,6 +56,7 @@ func buildsCommand(help cobra.Command, read func(request *governance.Builds, arg
 			}
 			return table.Validators[validator].Addresses.API
 		}
+		request.Warn = func(doubt string) { command.PrintErrln("warning:", doubt) }
 		return p.propose(command, &request)
 	}
 	p.addFlags(&help)

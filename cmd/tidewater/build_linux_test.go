@@ -57,6 +57,12 @@ func TestABadBuildIsStoppedAtTheCanariesAndAGoodOneGoesEverywhere(t *testing.T) 
 	r.fail(bad, "build check --home "+r.home(0), "don't install this yet")
 
 	r.fail(old, r.amend("canaries "+numbers(r.others)), "canaries must hold under 30%")
+	r.stop(r.canaries[0]) // Bug 1216.
+	if output := r.succeed(old, r.amend("canaries --draft unsent.draft "+numbers(r.canaries))); !strings.Contains(output, fmt.Sprint(r.canaries[:1], " have not said")) {
+		t.Errorf("with a relay away, the first list says:\n%s", output)
+	}
+	r.install(old, r.canaries[0])
+	r.awaitHealthy(r.canaries[0])
 	r.enact(old, "canaries --trial 1h "+numbers(r.canaries))
 	r.succeed(bad, "build replay --out bad.json --home "+r.home(0))
 	if took := r.rollOut(bad); !slices.Equal(took, r.canaries) {

@@ -114,6 +114,9 @@ func Describe(restart *epoch.Handover, from, next *epoch.Epoch) (lines []string)
 			say("It will %s.", line)
 		}
 	}
+	if ousted := from.OustedBy(next); len(ousted) > 0 {
+		say("The validators %v stop being canaries. They must run an approved build, or the chain may stay stalled.", ousted)
+	}
 	if count := len(terms.Nonces); count > 0 {
 		say("Validators that have lost their signing records, and will vote again: %d.", count)
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain/chaintest"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
 
@@ -111,5 +112,14 @@ func TestAForkFromBeforeTheReportsBeginIsNotTakenAsCommon(t *testing.T) {
 		if terms := must.Get(draft(100))[0].Change.Restart; terms.Keeps(5, rival[5].Hash()) || len(terms.Lost) == 0 {
 			t.Errorf("with %s, the other chain's first block is kept, or no loss is declared", name)
 		}
+	}
+}
+
+// Bug 1217.
+func TestARestartNamesTheCanariesThatItOusts(t *testing.T) {
+	from := &epoch.Epoch{Validators: []epoch.Validator{{Stake: 1}, {Stake: 1}, {Stake: 1}, {Stake: 1}}, Builds: epoch.Builds{Canaries: []stake.Index{3}}}
+	next := &epoch.Epoch{Validators: []epoch.Validator{{}, {}, {Stake: 1}, {Stake: 1}}, Builds: from.Builds}
+	if text := strings.Join(Describe(epoch.NewRestart(1000, from.ID, new(epoch.Restart)), from, next), "\n"); !strings.Contains(text, "[3] stop being canaries") {
+		t.Errorf("it says:\n%s", text)
 	}
 }

@@ -46,9 +46,12 @@ type Builds struct {
 	Replay *Replay
 	// Address says where a validator serves desks.
 	Address func(*epoch.Epoch, stake.Index) string
+	// Warn is told what the checks could not see.
+	Warn func(doubt string)
 
 	// running is what each relay and canary has said of itself.
 	running map[stake.Index]*v1.Builds
+	silent  []stake.Index
 }
 
 func (b *Builds) read(ctx context.Context, c *client.Client) (*State, error) {
@@ -69,10 +72,12 @@ func (b *Builds) read(ctx context.Context, c *client.Client) (*State, error) {
 		})
 	}
 	asking.Wait()
-	b.running = map[stake.Index]*v1.Builds{}
+	b.running, b.silent = map[stake.Index]*v1.Builds{}, nil
 	for i, answer := range answers {
 		if builds := answer.GetBuilds(); epoch.CheckBuildName(builds.GetOwn()) == nil {
 			b.running[relays[i]] = builds
+		} else {
+			b.silent = append(b.silent, relays[i])
 		}
 	}
 	return now, nil
@@ -106,7 +111,13 @@ func (b *Builds) termsIn(now *State) (epoch.Terms, error) {
 		return nil, err
 	} else if fitting := next.Canaries(); terms.TrialSeconds > 0 && len(fitting) < len(terms.Canaries) {
 		return nil, fmt.Errorf("canaries must hold under %d%% of stake, and of these only %v would fit", epoch.CanaryPercent, fitting)
-	} else if terms.IsUrgent {
+	}
+	if len(b.silent) > 0 {
+		slices.Sort(b.silent)
+		b.Warn(fmt.Sprintf("the relays %v have not said what they run. Unless they are canaries, they will vouch for blocks only with %s",
+			b.silent, strings.Join(next.Builds.Approved, " or ")))
+	}
+	if terms.IsUrgent {
 		return &terms, nil
 	}
 	err = b.checkNoneIsBarred(&next)

@@ -62,6 +62,12 @@ func (e *Epoch) Canaries() (fitting []stake.Index) {
 	return fitting
 }
 
+// OustedBy returns the canaries that are none in a later epoch.
+func (e *Epoch) OustedBy(next *Epoch) []stake.Index {
+	remaining := next.Canaries()
+	return slices.DeleteFunc(e.Canaries(), func(canary stake.Index) bool { return slices.Contains(remaining, canary) })
+}
+
 // A Build is what one ledger node runs.
 type Build struct {
 	Name string
