@@ -156,6 +156,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [review-of-the-night](review-of-the-night.md) | A model-run review of knots, of a return in a night, and of transfers that go ahead |
 | [review-of-signatures](review-of-signatures.md) | A model-run review of hints, short weights, checkpoints beside blocks, and five changes to tests |
 | [review-of-leads](review-of-leads.md) | A model-run review of leads, joint checks of certificates, and the ledger share in version 4 |
+| [review-of-early-closing](review-of-early-closing.md) | A model-run review of early closing, deputies, approved builds, and bug 1185's fix |
 | [test-review](test-review.md) | Which tests funded trades and withheld drafts had weakened, and what is restored |
 | [leads](leads.md) | Suspected bugs, and what became of each |
 | [known-attacks](known-attacks.md) | Every attack that we know of, on time or on privacy, with its cost |
@@ -901,6 +902,10 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1116](bugs/bug-1116-bans-before-the-first-block.md) | a client that had banned every relay before its first block gave no warning | mended |
 | [1185](bugs/bug-1185-every-batcher-censors.md) | rows were late while every batcher censored | mended, but for what 298 to 300 list |
 | [1186](bugs/bug-1186-the-audit-let-an-open-trade-expire.md) | the audit let an open trade end as expired | mended |
+| [1215](bugs/bug-1215-a-barred-builds-verdict-was-signed.md) | a relay signed a barred build's verdict once its ledger node had gone | mended |
+| [1216](bugs/bug-1216-a-silent-relay-was-barred-unawares.md) | a list of builds barred a relay that was away, without a word | mended |
+| [1217](bugs/bug-1217-a-restart-ousted-canaries-unawares.md) | a restart ousted canaries without a word | mended |
+| [1218](bugs/bug-1218-a-barred-standby-counted-as-ready.md) | a standby with a barred build counted as ready | mended |
 | [1130](bugs/bug-1130-a-damaged-note-barred-a-relay.md) | a damaged note of its first build barred a relay | mended |
 | [1200](bugs/bug-1200-unclear-answers-returned-the-bonds.md) | an unclear pacs.002 returned the bonds | mended |
 | [1201](bugs/bug-1201-serve-signed-made-up-hashes.md) | serve signed a lock with made-up hashes | mended |

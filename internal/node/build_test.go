@@ -132,3 +132,24 @@ func filesIn(directory string) map[string]string {
 	}))
 	return files
 }
+
+// Bug 1218.
+func TestAStandbyIsNotReadyWithABuildThatMayNotVouch(t *testing.T) {
+	n := startNetwork(t, 1)
+	v := n.validators[0]
+	v.stop()
+	standby := v.addStandby(v.moveLedgerNode())
+	v.start()
+	old := must.Get(release.Build())
+	n.amend(&epoch.SetBuilds{Approve: []string{old, newBuild}})
+	v.awaitEpoch(1)
+	standby.install(newBuild, func(machine *validator) { machine.run(node.ServeLedgerNodes) })
+	n.transfer("with two approved builds")
+	v.awaitStandby()
+	n.amend(&epoch.SetBuilds{Withdraw: []string{newBuild}})
+	v.awaitEpoch(2)
+	n.transfer("with one")
+	if v.metric("standby_ready") != "0" {
+		t.Error("it counts as ready")
+	}
+}

@@ -475,6 +475,22 @@ var mutants = []mutant{
 	{"a newer build's data is opened", "internal/storage/datadir/lock.go",
 		`isFormat && version != formatVersion`, `isFormat && version == ""`, []string{store}},
 
+	// Early closing, and builds.
+	{"an early vote doesn't bind its signer to the parent", consensus + "/early.go",
+		`v.signer.bind(block.Statement(chain.Ratify))`, ``, []string{overlay, sim}},
+	{"a block that was refused is closed early", consensus + "/early.go",
+		` && h.validated[0].voted()`, ``, []string{overlay}},
+	{"long blocks are closed early", consensus + "/early.go",
+		` && t.network.IsPaced() && !block`, ` && !block`, []string{overlay}},
+	{"joint blocks are closed early", consensus + "/early.go",
+		` && !block.Electorate.IsJoint()`, ``, []string{overlay}},
+	{"a nonce above iteration 0 readmits as soon as any other", consensus + "/admission.go",
+		`proof.Block.Iteration > 0 &&`, `false &&`, []string{overlay}},
+	{"a barred build signs Execute", consensus + "/signing.go",
+		`statement.Kind.NeedsLedger() &&`, `statement.Kind == chain.Check &&`, []string{overlay}},
+	{"a verdict outlasts its ledger node", consensus + "/ledger.go",
+		`block.asked, block.fit = false, false`, `block.asked = false`, []string{overlay}},
+
 	// Coming back.
 	{"signing resumes one height after the nonce", consensus + "/admission.go",
 		`proof.Block.Height + 2`, `proof.Block.Height + 1`, []string{overlay, sim}},

@@ -9,6 +9,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/link"
 	"github.com/tidewater-clearing/tidewater/internal/machine/timer"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
@@ -52,6 +53,8 @@ type Twin struct {
 	takesOver bool
 	// repairing is as in its last link.Progress. owesPong is for the pings that it gets while it stands by.
 	repairing, owesPong bool
+	// build is as in its link.Build, if it has sent one.
+	build epoch.Build
 }
 
 // isOpen reports whether there is such a ledger node, and it has opened its ledger.
@@ -66,11 +69,16 @@ type seats interface {
 	repeatStanding()
 	isRelay() bool
 	proposedRelays() stake.Set
+	bars(epoch.Build) bool
 	attachStandby(now time.Time, to LedgerLink, follows string)
 	detachStandby()
 }
 
 func (e *Engine) isRelay() bool { return e.roster.IsRelay(e.self) }
+
+func (e *Engine) bars(build epoch.Build) bool {
+	return build.Name != "" && e.roster.Latest.Clears(e.self, build) == epoch.Barred
+}
 
 // proposedRelays returns those of both tables while a change is proposed, and otherwise nil.
 func (e *Engine) proposedRelays() stake.Set {
@@ -173,6 +181,8 @@ func (t *Twins) Hear(now time.Time, twin *Twin, reports ...link.Report) {
 		case link.Progress:
 			twin.finalAt, twin.repairing = time.UnixMilli(int64(report.Final.Time)), report.Repairing
 			twin.takesOver = twin.takesOver && !report.Fresh
+		case link.Build:
+			twin.build = report.Build
 		case link.Pong:
 			twin.owesPong = false
 		case link.Listening:
@@ -231,7 +241,7 @@ func (t *Twins) isStandbyWithin(lag time.Duration) bool {
 
 // TwinsStatus is how a validator's ledger nodes stand.
 type TwinsStatus struct {
-	// Ready means that a second one could take over now. On an archive it has the whole history too.
+	// Ready means that a second one could take over now, and vouch. On an archive it has the whole history too.
 	Ready bool
 	// OnStandby means that the active one is at an address that neither desks nor peers know.
 	OnStandby bool
@@ -244,7 +254,7 @@ func (t *Twins) status() (s TwinsStatus) {
 	if t.active == nil {
 		return s
 	}
-	s.Ready, s.OnStandby = t.isStandbyWithin(readyLag) && !t.standby.repairing, t.active.Unpublished
+	s.Ready, s.OnStandby = t.isStandbyWithin(readyLag) && !t.standby.repairing && !t.seats.bars(t.standby.build), t.active.Unpublished
 	if t.isPair && (t.active.Unpublished || t.active.dialsFor >= firstCalls) {
 		s.Passage = t.active.address
 	}

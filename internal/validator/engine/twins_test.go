@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/link"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
@@ -30,6 +31,7 @@ type testTwins struct {
 }
 
 func (t *testTwins) repeatStanding()                                         {}
+func (t *testTwins) bars(epoch.Build) bool                                   { return false }
 func (t *testTwins) proposedRelays() stake.Set                               { return t.proposed }
 func (t *testTwins) isRelay() bool                                           { return !t.isLeaf }
 func (t *testTwins) attach(_ time.Time, to LedgerLink)                       { t.attached = to.(namedLink).name }
