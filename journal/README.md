@@ -25,6 +25,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [simpler-client](simpler-client.md) | A home relay, one rule for sending again, and departures that follow the blocks |
 | [fewer-batches](fewer-batches.md) | 32 batchers, shared forwarders, a door that bears overload, first proposers that name what they have yet to check, and a ceiling on floods |
 | [pace](pace.md) | Blocks that slow down on busy machines, by what relays say of their idle time |
+| [short-blocks](short-blocks.md) | One vote for a block and its closing block, deputies for an absent proposer, and a pace that averages |
 | [flat-trades](flat-trades.md) | Open trades in packed records, a tree of digits, and sums that are changed in the order of their memory |
 | [cheaper-rows](cheaper-rows.md) | Huge pages again, a quicker parser, no replay before a skip, and why a row still costs more than half |
 | [cost-of-version-4](cost-of-version-4.md) | The peak day before and after these fixes, and a small night |

@@ -1,5 +1,7 @@
 # Blocks that pace themselves
 
+*[Short blocks](short-blocks.md) has since changed the aim and the averaging.*
+
 ## The problem
 
 Two-thirds of a calm wait is for the next block, but a shorter interval was slower on crowded machines. A block's votes cost every machine the same work however few rows it has. With 500 ms blocks the chain simply ran flat out, and every round waited for a core. On the standard deployment the peak day's p99 went from 7 to 24 s.
