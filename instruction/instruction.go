@@ -307,6 +307,14 @@ var kinds = [...]struct {
 	StartPayment: {"START_PAYMENT", hasBy | hasTarget},
 	Unlock:       {"UNLOCK", hasBy | hasTarget | hasSecret},
 
+	Freeze:       {"FREEZE", hasBy | hasTo | byOperators},
+	Thaw:         {"THAW", hasBy | hasTo | byOperators},
+	FreezeBond:   {"FREEZE_BOND", hasBy | hasAsset | byOperators},
+	ThawBond:     {"THAW_BOND", hasBy | hasAsset | byOperators},
+	CloseOut:     {"CLOSE_OUT", hasBy | hasSubject | byOperators},
+	MoveAccounts: {"MOVE_ACCOUNTS", hasBy | hasFrom | hasSubject | byOperators},
+	TakeOver:     {"TAKE_OVER", hasBy | hasFrom | hasTo | hasSecurities | hasCash},
+
 	Open:      {"OPEN", hasTo | hasUnsolicited},
 	Pay:       {"PAY", hasFrom | hasTo | hasCash},
 	Coupon:    {"COUPON", hasFrom | hasSecurities | hasCash | hasRecord},

@@ -137,6 +137,11 @@ var outcomeNames = [...]string{
 	WrongSecret: "wrong secret",
 	IsLocked:    "the bonds are locked",
 
+	AccountFrozen: "the account is frozen",
+	BondFrozen:    "the bond is frozen",
+	ClosedOut:     "closed out",
+	NotSuspended:  "the member is not suspended",
+
 	Unmatched:             "unmatched",
 	AwaitingDate:          "awaiting date",
 	OnHold:                "on hold",

@@ -70,7 +70,7 @@ func (in *Instruction) CheckPledgeLength(protocol uint32) error {
 
 var errLongPledgeTooEarly = Malformed.At("from_account", "is too long to pledge from before protocol version 4: move the bonds to an account with a shorter name")
 
-// soleLeg returns the one leg that an EndPledge has, or both if it doesn't have exactly one.
+// soleLeg returns the one leg that an EndPledge or a TakeOver has, or both if it doesn't have exactly one.
 func (in *Instruction) soleLeg() fields {
 	switch noBond, noCash := in.ISIN == "" && in.Quantity == 0, in.Currency == "" && in.Amount == 0; {
 	case noCash:

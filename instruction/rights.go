@@ -80,12 +80,13 @@ func (r *Rights) HasAccount(id string) bool {
 	if at := strings.LastIndex(id, pledgeSign); at >= 0 { // The first may begin in a source like A~pledge.
 		id = id[:at]
 	}
-	for _, pattern := range r.Accounts {
-		if start, isOpen := strings.CutSuffix(pattern, "*"); id == pattern || isOpen && strings.HasPrefix(id, start) {
-			return true
-		}
-	}
-	return r.HasAllAccounts()
+	return slices.ContainsFunc(r.Accounts, func(pattern string) bool { return AccountFits(pattern, id) }) || r.HasAllAccounts()
+}
+
+// AccountFits reports whether an identifier is a pattern's, or starts with what comes before its closing *.
+func AccountFits(pattern, id string) bool {
+	start, isOpen := strings.CutSuffix(pattern, "*")
+	return id == pattern || isOpen && strings.HasPrefix(id, start)
 }
 
 // Append appends the rights' encoding.

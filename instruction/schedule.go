@@ -220,7 +220,9 @@ func (in *Instruction) validateSchedule() error {
 }
 
 // IsTrade reports whether the kind settles between two accounts. All but a Claim may have a schedule.
-func (k Kind) IsTrade() bool { return k.HasFrom() && k.HasTo() && k != ShareCash && !k.IsWithdrawing() }
+func (k Kind) IsTrade() bool {
+	return k.HasFrom() && k.HasTo() && k != ShareCash && !k.IsWithdrawing() && k != TakeOver
+}
 
 // OtherSide returns the kind that this one is matched with, if it is one side of a trade.
 func (k Kind) OtherSide() (_ Kind, oneSided bool) {

@@ -122,6 +122,9 @@ func (in *Instruction) validateUsedFields() error {
 	if in.Kind == Claim || IsClaimRef(in.Ref) {
 		return in.validateClaim()
 	}
+	if in.Kind >= Freeze {
+		return in.validateDefault()
+	}
 	if uses&hasRecord != 0 {
 		return in.validatePayout()
 	}
@@ -154,9 +157,9 @@ func (in *Instruction) validateUsedFields() error {
 
 func (in *Instruction) validateAssets() error {
 	uses := in.Kind.fields()
-	if in.Kind == EndPledge {
+	if in.Kind.IsSentByTaker() {
 		if uses = in.soleLeg(); uses == hasSecurities|hasCash {
-			return invalid("currency", "an %v moves bonds or cash, and not both", in.Kind)
+			return invalid("currency", "this kind moves bonds or cash, and not both")
 		}
 	}
 	if uses&hasSecurities != 0 {

@@ -10,7 +10,7 @@ func (in *Instruction) NewestField() (name string, version uint32) {
 		return "cutoff_zone", 4
 	case in.Lock != nil:
 		return "agent", 4
-	case in.Kind.IsForLock():
+	case in.Kind.IsForLock(), in.Kind >= Freeze:
 		return "kind", 4
 	case in.Role == Supervisor:
 		return "role", 4

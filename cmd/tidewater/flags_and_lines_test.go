@@ -58,6 +58,7 @@ func wordingsOfKinds() []wording {
 		kind("open --account 1/a", "OPEN to_member=1 to_account=a"),
 		kind("pledge --taker 2", "PLEDGE subject=2 to_member=1 to_account=a~pledge~2", from, bond),
 		kind("take --key 2.key", "END_PLEDGE", pledged, to, bond), kind("unpledge --key 2.key", "END_PLEDGE to_member=1 to_account=a", pledged, cash),
+		kind("take-over --key 2.key", "TAKE_OVER", from, to, bond), kind("take-over --key 2.key", "TAKE_OVER", from, to, cash),
 		kind("coupon", "COUPON", rate), kind("repay --key 1.key --key 0.key --key 3.key --operator 0 --operator 3", "REPAY", rate, wording{"", "subject=0 other_operators=3"}),
 		kind("share-cash --account 1/a --cash-account 1/b", "SHARE_CASH to_member=1 to_account=b "+from.fields),
 		kind("ask-withdrawal", "ASK_WITHDRAWAL", from, agent, cash), kind("sweep --currency USD --keep 0.70", "SWEEP "+cash.fields, from, agent),

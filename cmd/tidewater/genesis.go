@@ -35,7 +35,7 @@ member runs ` + "`tidewater keygen`" + ` and sends the public key that it prints
   --validators  name,stake,public_key
                 and, if you like, region       to be warned of one that holds too much stake
                 and may_relay                  true for the only ones that may keep a ledger
-  --members     member,name,public_key,roles   roles: any of "issuer cash_agent operator"
+  --members     member,name,public_key,roles   roles: any of "issuer cash_agent operator", or "supervisor"
                 and, if you like, weight       a member's share of a full block; 1 if empty
                 and bic                        its name in ISO 20022 messages
   --holdings    member,account,asset,quantity  asset: an ISIN or a currency, in minor units

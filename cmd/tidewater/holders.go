@@ -27,7 +27,7 @@ func (d *memberDesk) runAsSupervisor(command *cobra.Command, supervisor instruct
 		if is, err := isSupervisor(ctx, c, supervisor.Member); err != nil {
 			return err
 		} else if !is {
-			return fmt.Errorf("--of: member %d is not a supervisor whose notice has run", supervisor.Member)
+			return fmt.Errorf("member %d is not a supervisor whose notice has run", supervisor.Member)
 		}
 		return act(ctx, c, instruction.Signer{Member: d.of})
 	})

@@ -33,11 +33,14 @@ func openSupervisedDesk(t *testing.T, notice genesis.Milliseconds) (*apitest.Cha
 		}
 		file.Roles.Supervisors, file.Roles.RecoveryDelay, file.Parameters.CheckpointInterval = []uint64{9}, notice, 4
 	})
-	for _, id := range []uint64{8, 9} {
-		key := config.MemberKey{Member: id, Signing: config.Seed(ledgertest.Signer(id, 0).Secret.(ed25519.PrivateKey).Seed())}
-		must.Succeed(t, key.Write(fmt.Sprint(id, ".key")))
-	}
+	writeMemberKey(t, 8)
+	writeMemberKey(t, 9)
 	return chain, expect
+}
+
+func writeMemberKey(t *testing.T, id uint64) {
+	key := config.MemberKey{Member: id, Signing: config.Seed(ledgertest.Signer(id, 0).Secret.(ed25519.PrivateKey).Seed())}
+	must.Succeed(t, key.Write(fmt.Sprint(id, ".key")))
 }
 
 // Bonds are issued and moved in every block, both before and after the TOTAL.

@@ -159,6 +159,10 @@ func (x *execution) reach(e state.Event) {
 			x.trading.Credited(e.Place())
 		} else if member, has := e.Reinstated(); has {
 			x.trading.Lift(state.Suspension, member)
+		} else if member, is := e.ClosedOut(); is {
+			x.trading.CloseOut(member)
+		} else {
+			x.LiftIfThawed(e)
 		}
 	case state.TradeDeferred:
 		x.SetClock(e.Value)

@@ -97,6 +97,8 @@ func (x *execution) decide(p *state.Prepared, body []byte, wasApproved bool) ins
 		return x.ShareCash(p)
 	case instruction.AskWithdrawal:
 		return x.trading.EnterWithdrawal(p, body)
+	case instruction.TakeOver:
+		return x.trading.EnterTakeOver(p, body)
 	case instruction.Sweep:
 		return x.trading.EnterSweep(p, body)
 	case instruction.Total:

@@ -80,10 +80,14 @@ func (x *execution) canSpare(next *epoch.Epoch, subject uint64) bool {
 }
 
 func (x *execution) reinstate(subject uint64) instruction.Outcome {
-	if x.Members.Find(subject) == nil {
+	switch member, known := x.Members.Index(subject); {
+	case !known:
 		return instruction.UnknownMember
+	case x.AwaitsCloseOut(member): // That would end its later trades too.
+		return instruction.NotPermitted
 	}
 	x.SetSuspended(subject, false)
+	x.OwnMembers().EndMandates(subject)
 	return instruction.Settled
 }
 

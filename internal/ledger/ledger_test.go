@@ -91,8 +91,12 @@ func TestAgreesWithNaiveLedgerThroughForksAndRestarts(t *testing.T) {
 	t.Run("locks", func(t *testing.T) { maps.Copy(seen, runTrials(t, state.StandardLimits, withCollateral, withLocks)) })
 	t.Run("locks and users", func(t *testing.T) { runTrials(t, tightLimits, withLocks, withUsers) })
 	t.Run("oversight", func(t *testing.T) {
-		maps.Copy(seen, runTrials(t, state.StandardLimits, withCollateral, withLocks, withOversight))
+		seen := runTrials(t, state.StandardLimits, withCollateral, withLocks, withOversight)
+		if min(seen[instruction.AccountFrozen], seen[instruction.BondFrozen], seen[instruction.ClosedOut]) == 0 {
+			t.Errorf("the trials never froze, or never closed out: %v", seen)
+		}
 	})
+	t.Run("oversight and users", func(t *testing.T) { runTrials(t, tightLimits, withOversight, withUsers) })
 	t.Run("collateral and users", func(t *testing.T) { runTrials(t, state.StandardLimits, withCollateral, withUsers) })
 	for _, outcome := range append(instruction.Outcomes(), netted, proceeds) {
 		if expected := outcome <= instruction.BeingRepaid || !outcome.Ended() && !outcome.IsFailing() && outcome != instruction.Standing && outcome != instruction.Swept && outcome != instruction.AwaitingTurn; expected && seen[outcome] == 0 && outcome != instruction.RefUsed && outcome != instruction.TooManyOpen && outcome != instruction.LimitReached {

@@ -33,7 +33,7 @@ func (x *execution) leavesPartnerBehind(p *state.Prepared) bool {
 // movesAlone reports whether a kind moves assets, and can't wait for a trade that is linked to it. The open trades see to a Sweep.
 func movesAlone(kind instruction.Kind) bool {
 	switch kind {
-	case instruction.Issue, instruction.Fund, instruction.Redeem, instruction.Withdraw, instruction.AskWithdrawal, instruction.Coupon, instruction.Repay:
+	case instruction.Issue, instruction.Fund, instruction.Redeem, instruction.Withdraw, instruction.AskWithdrawal, instruction.Coupon, instruction.Repay, instruction.TakeOver:
 		return true
 	}
 	return false

@@ -13,6 +13,9 @@ func (x *execution) govern(p *state.Prepared) instruction.Outcome {
 	if p.Kind.HasSubject() && x.Members.Find(p.Subject) == nil {
 		return instruction.UnknownMember
 	}
+	if p.Kind.IsBySupervisor() {
+		return x.handleDefault(p)
+	}
 	switch p.Kind {
 	case instruction.Amend, instruction.Petition:
 		return x.amending.Amend(&p.Instruction)

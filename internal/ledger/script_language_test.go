@@ -94,6 +94,9 @@ func (s *script) parseInstruction(words []string, now int64) (body []byte) {
 	versions := map[uint64]uint64{cosigner: keys[1]}
 	versions[in.Sender()] = keys[0]
 	s.findTarget(&in, keys[0])
+	if in.Kind.IsBySupervisor() {
+		return ledgertest.Body(in, versions, 1, 3)
+	}
 	if in.Kind.ByOperators() {
 		return ledgertest.Body(in, versions, 3)
 	}

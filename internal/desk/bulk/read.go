@@ -200,7 +200,7 @@ func (r *reading) addExact(number int, fields map[string]string) error {
 // Takes reports whether a file may have a kind.
 func Takes(kind instruction.Kind) bool {
 	isAboutCash := kind == instruction.ShareCash || kind == instruction.AskWithdrawal
-	return isAboutCash || kind.IsForLock() || !kind.ByOperators() && kind != instruction.ReplaceKey && kind < instruction.Amend
+	return isAboutCash || kind.IsForLock() || kind == instruction.TakeOver || !kind.ByOperators() && kind != instruction.ReplaceKey && kind < instruction.Amend
 }
 
 func (r *reading) signersOf(in *instruction.Instruction) (signers []instruction.Signer, _ error) {

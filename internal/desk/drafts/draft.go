@@ -95,6 +95,9 @@ func (d *Draft) Sign(signer instruction.Signer) error {
 	_, isOperator := d.Epoch.Operator(signer.Member)
 	approves := d.Kind == instruction.Repay && signer.Member != d.Sender()
 	switch {
+	case d.Kind.IsBySupervisor() && signer.Member == d.Sender() && isOperator:
+		return fmt.Errorf("a supervisor sends a %v, so give its key first. The operators cosign", d.Kind)
+	case d.Kind.IsBySupervisor() && signer.Member == d.Sender():
 	case (d.isOperators() || approves) && !isOperator:
 		return fmt.Errorf("member %d is not an operator in epoch %d; if that is out of date, run `tidewater handovers`", signer.Member, d.Epoch.Number)
 	case d.Amendment() != nil:
@@ -151,7 +154,11 @@ func (d *Draft) Lacks() string {
 			return fmt.Sprint("member ", member)
 		}
 	}
-	if short := int(d.Epoch.Threshold) - len(d.Signers()); d.isOperators() && short > 0 {
+	short := int(d.Epoch.Threshold) - len(d.Signers())
+	if d.Kind.IsBySupervisor() {
+		short++
+	}
+	if d.isOperators() && short > 0 {
 		return fmt.Sprint(short, " more of the operators")
 	}
 	return ""

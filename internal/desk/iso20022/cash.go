@@ -116,7 +116,7 @@ func bankTransactionCode(in *instruction.Instruction, isDebit bool) *element {
 		code = [3]string{"SECU", "CUST", "INTR"}
 	case instruction.Repay, instruction.Principal:
 		code = [3]string{"SECU", "CUST", "REDM"}
-	case instruction.Pay, instruction.EndPledge:
+	case instruction.Pay, instruction.EndPledge, instruction.TakeOver:
 		code = [3]string{"PMNT", transfer, "BOOK"}
 	case instruction.Fund, instruction.Withdraw, instruction.AskWithdrawal, instruction.Sweep:
 		code = [3]string{"PMNT", transfer, "FICT"}

@@ -244,7 +244,7 @@ func (r *report) span() *element {
 func (r *report) transaction(p Posting) *element {
 	in, _ := instruction.DecodeBody(p.Body) // Can't fail: Postings encoded it.
 	t := &trade{Desk: r.Desk, in: &in, source: new(Message), receives: p.Quantity > 0}
-	ref, isTrade := t.ownRef(), in.Kind.IsTrade()
+	ref, isTrade := t.ownRef(), in.Kind.IsTrade() || in.Kind == instruction.TakeOver
 	t.in = &statement.AsLeg(&receipt.Receipt{Instruction: in, Progress: instruction.Progress{Closing: p.Closing}}).Instruction
 	return group("Tx", ref, leaf("CmonId", p.CommonReference), group("TxDtls", join(
 		list(leaf("TxActvty/Cd", pick(isTrade, "SETT", "CORP")), leaf("SttlmTxOrCorpActnEvtTp/SctiesTxTp/Cd", p.TransactionType)),

@@ -99,6 +99,7 @@ var (
 	cancellations = map[instruction.Outcome]Fault{
 		instruction.Cancelled:         {"CANI", "The instruction has been cancelled as you asked."},
 		instruction.Returned:          {"CANS", "It has not been paid for, and the locked bonds have gone back to the deliverer."},
+		instruction.ClosedOut:         {"CANS", "One of the two members is in default, and its open trades have been closed out."},
 		instruction.Lapsed:            {"CANS", "The instruction has waited for as long as it could, and has lapsed."},
 		instruction.ShortOfSecurities: {"CANS", "The deliverer was short of securities, and one side had not asked to wait."},
 		instruction.ShortOfCash:       {"CANS", "The receiver was short of cash, and one side had not asked to wait."},
@@ -122,6 +123,8 @@ var (
 		instruction.BelowMinimum:    {"MINO", "The quantity is below the bond's minimum."},
 		instruction.NotAMultiple:    {"MUNO", "The quantity is not a multiple of the bond's unit."},
 		instruction.MemberSuspended: {"ICAG", "One of the two members is suspended."},
+		instruction.AccountFrozen:   {"SAFE", "One of the accounts is frozen."},
+		instruction.BondFrozen:      {"DSEC", "The bond is frozen."},
 	}
 )
 

@@ -50,7 +50,7 @@ func Awaited(open receipt.OpenInstruction) []uint64 {
 
 // Acting returns the members that a Progress means by some sides. Those of a pledge go by its sender, and not its accounts.
 func Acting(in *instruction.Instruction, sides instruction.Sides) []uint64 {
-	if in.Kind == instruction.Pledge || in.Kind == instruction.EndPledge {
+	if in.Kind == instruction.Pledge || in.Kind.IsSentByTaker() {
 		return pick(sides, in.Sender(), otherInPledge(in, in.Sender()))
 	}
 	return pick(sides, in.From.Member, in.To.Member)

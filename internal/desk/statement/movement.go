@@ -113,7 +113,7 @@ func MovementsOf(r *receipt.Receipt, member uint64) []Movement {
 		quantity, amount = -quantity, -amount
 	}
 	switch in.Kind {
-	case instruction.Pledge, instruction.EndPledge:
+	case instruction.Pledge, instruction.EndPledge, instruction.TakeOver:
 		l.add(from, otherInPledge(in, member), -quantity, -amount)
 		l.add(to, otherInPledge(in, member), quantity, amount)
 	case instruction.FOP, instruction.DVP:

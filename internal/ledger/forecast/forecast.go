@@ -108,7 +108,7 @@ func (f *Forecast) AddTrade(open *state.OpenTrade) {
 	if t.Kind == instruction.Sweep && t.From.Member == f.member.ID && open.Step != instruction.AwaitingApproval && open.Progress.Held == 0 {
 		f.book.addSweep(t.From.ID, t.Currency, t.Amount)
 	}
-	if t.ours = [2]bool{t.From.Member == f.member.ID, t.To.Member == f.member.ID}; !t.Kind.IsTrade() && t.Kind != instruction.AskWithdrawal {
+	if t.ours = [2]bool{t.From.Member == f.member.ID, t.To.Member == f.member.ID}; !t.Kind.IsTrade() && t.Kind != instruction.AskWithdrawal && t.Kind != instruction.TakeOver {
 		return
 	}
 	if t.Kind.OneSided() {

@@ -87,7 +87,7 @@ type Source struct {
 	Collateral bool
 	// Locks adds trades that are paid outside. It needs Schedules.
 	Locks bool
-	// Oversight adds supervisors.
+	// Oversight adds supervisors and defaults.
 	Oversight bool
 	// Crowded draws little else than trades that compete for a few positions.
 	Crowded bool
@@ -146,7 +146,7 @@ func (s *Source) Block(size int, now int64, versions map[uint64]uint64) (bodies 
 		if in.Kind.ByOperators() && s.IntN(8) > 0 {
 			others = []uint64{s.member()}
 		}
-		if in.Kind == instruction.Repay {
+		if in.Kind == instruction.Repay || in.Kind.IsBySupervisor() {
 			others = []uint64{0, 3}[:min(len(s.earlier)%8, 2)] // Mostly they are enough.
 		}
 		switch s.IntN(50) {

@@ -109,7 +109,7 @@ func (n *Ledger) waiterNamed(ref name) *Waiter {
 
 // refuseForLinks comes before all other rules for an instruction that is carried out.
 func (n *Ledger) refuseForLinks(in instruction.Instruction, wasApproved bool) instruction.Outcome {
-	movesAssets := in.Kind.HasFrom() != in.Kind.HasTo() && in.Kind != instruction.Open || in.Kind == instruction.AskWithdrawal
+	movesAssets := in.Kind.HasFrom() != in.Kind.HasTo() && in.Kind != instruction.Open && !in.Kind.IsBySupervisor() || in.Kind == instruction.AskWithdrawal || in.Kind == instruction.TakeOver
 	if movesAssets && n.isNamedByALink(nameOf(in)) {
 		return instruction.LinksContradict
 	}
@@ -313,6 +313,9 @@ func (n *Ledger) settleGroup(group []*trade) {
 func (n *Ledger) refuseInGroup(t *trade, group []*trade, started *[]position) (refusal instruction.Outcome) {
 	if n.suspended(t) {
 		return instruction.MemberSuspended
+	}
+	if refusal := n.freezeOn(t.transfer(), t.cashOfLeg()); refusal != 0 {
+		return refusal
 	}
 	if n.isFrozen(t.transfer().ISIN) {
 		return instruction.BeingRepaid

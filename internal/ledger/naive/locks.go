@@ -68,6 +68,8 @@ func (n *Ledger) requestOfLock(t *trade, in instruction.Instruction) instruction
 		return instruction.NotPermitted
 	case in.Kind == instruction.Unlock && n.suspended(t):
 		return instruction.MemberSuspended
+	case in.Kind == instruction.Unlock && n.freezeOn(*terms, cashAccounts{}) != 0:
+		return n.freezeOn(*terms, cashAccounts{})
 	case in.Kind == instruction.Unlock:
 		return n.endLock(t, terms.To)
 	case t.step == instruction.BeingPaid || !slices.Contains([]instruction.Kind{instruction.Cancel, instruction.StartPayment}, in.Kind):
@@ -78,6 +80,8 @@ func (n *Ledger) requestOfLock(t *trade, in instruction.Instruction) instruction
 		return n.cancel(t, in)
 	case n.suspended(t) || n.Members[in.By].Suspended:
 		return instruction.MemberSuspended
+	case n.freezeOn(*terms, cashAccounts{}) != 0:
+		return n.freezeOn(*terms, cashAccounts{})
 	case n.bonds[terms.ISIN].isRepaid:
 		return instruction.Repaid
 	case n.isFrozen(terms.ISIN):
@@ -98,7 +102,7 @@ func (n *Ledger) endLock(t *trade, to instruction.Account) instruction.Outcome {
 		leg.ISIN, leg.Quantity = "", 0
 	}
 	leg.To = to
-	if outcome := n.settle(leg, cashAccounts{leg.From, n.cashAccountOf(to)}); outcome != instruction.Settled {
+	if outcome := n.settleThoughFrozen(leg, cashAccounts{leg.From, n.cashAccountOf(to)}); outcome != instruction.Settled {
 		return outcome
 	}
 	switch {

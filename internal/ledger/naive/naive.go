@@ -141,6 +141,12 @@ func (n *Ledger) authorised(in instruction.Instruction) bool {
 	if !n.maySign(in) {
 		return false
 	}
+	if in.Kind.IsBySupervisor() {
+		if !n.isNamedSupervisor(in.By) || len(in.Signatures) == 1 {
+			return false
+		}
+		in.Signatures = in.Signatures[1:]
+	}
 	var counted uint32
 	for _, signature := range in.Signatures {
 		m, known := n.Members[signature.Member]
@@ -180,6 +186,10 @@ func (n *Ledger) decide(in instruction.Instruction, now int64) instruction.Outco
 		return n.trade(in)
 	case in.Kind == instruction.Approve:
 		return n.approve(in)
+	case in.Kind.IsBySupervisor():
+		return n.handleDefault(in)
+	case in.Kind == instruction.TakeOver:
+		return n.takeOver(in)
 	case in.Kind.IsForLock():
 		return n.request(in)
 	case in.Kind >= instruction.Amend || in.Kind == instruction.ReplaceKey:
@@ -203,6 +213,7 @@ func (n *Ledger) decide(in instruction.Instruction, now int64) instruction.Outco
 	case in.Kind == instruction.Reinstate && !subject.Suspended:
 	case in.Kind == instruction.Reinstate:
 		subject.Suspended = false
+		n.mandates = slices.DeleteFunc(slices.Clone(n.mandates), func(m instruction.Instruction) bool { return m.From.Member == in.Subject })
 		n.Members[in.Subject] = subject
 		n.lift(obstacle{refusal: instruction.MemberSuspended, member: in.Subject})
 	default:
@@ -246,6 +257,9 @@ func (n *Ledger) trade(in instruction.Instruction) instruction.Outcome {
 	if in.Kind.HasFrom() && !n.isOpen(in.From) || in.Kind.HasTo() && !n.isOpen(in.To) {
 		return instruction.UnknownAccount
 	}
+	if in.Kind == instruction.ShareCash && n.frozen[position{account: in.From}] {
+		return instruction.AccountFrozen
+	}
 	if in.Kind == instruction.ShareCash {
 		n.sharedCash[in.From] = in.To
 		return instruction.Settled
@@ -269,6 +283,13 @@ func (n *Ledger) trade(in instruction.Instruction) instruction.Outcome {
 
 // settle debits and credits a copy of the positions that it names, and keeps it if all went well.
 func (n *Ledger) settle(in instruction.Instruction, cash cashAccounts) instruction.Outcome {
+	if refusal := n.freezeOn(in, cash); refusal != 0 {
+		return refusal
+	}
+	return n.settleThoughFrozen(in, cash)
+}
+
+func (n *Ledger) settleThoughFrozen(in instruction.Instruction, cash cashAccounts) instruction.Outcome {
 	if n.isFrozen(in.ISIN) {
 		return instruction.BeingRepaid
 	}

@@ -25,8 +25,11 @@ func (n *Ledger) waitsForObstacles(t *trade) bool {
 }
 
 func (n *Ledger) obstaclesOf(t *trade, refusal instruction.Outcome) []obstacle {
-	if refusal == instruction.BeingRepaid {
-		return []obstacle{{refusal: refusal, bond: t.transfer().ISIN}}
+	switch refusal {
+	case instruction.BeingRepaid, instruction.BondFrozen:
+		return []obstacle{{refusal: instruction.BeingRepaid, bond: t.transfer().ISIN}}
+	case instruction.AccountFrozen:
+		refusal = instruction.MemberSuspended
 	}
 	from, to := partiesOf(t.terms())
 	return slices.DeleteFunc([]obstacle{{refusal: refusal, member: from}, {refusal: refusal, member: to}}, func(o obstacle) bool {

@@ -1,8 +1,10 @@
 package naive
 
 import (
+	"cmp"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
@@ -11,6 +13,9 @@ import (
 type oversight struct {
 	// supervisors has the last block time of each one's notice.
 	supervisors map[uint64]int64
+	// frozen has accounts without an asset, and bonds without an account.
+	frozen   map[position]bool
+	mandates []instruction.Instruction
 }
 
 func newOversight(founders []uint64) oversight {
@@ -48,4 +53,82 @@ func (n *Ledger) changeSupervisors(in instruction.Instruction) instruction.Outco
 		n.Amendments.retractListsWith(in.Subject)
 	}
 	return instruction.Settled
+}
+
+func (n *Ledger) handleDefault(in instruction.Instruction) instruction.Outcome {
+	n.frozen = copyOf(n.frozen)
+	defaulter := map[bool]uint64{true: in.From.Member, false: in.Subject}[in.Kind == instruction.MoveAccounts]
+	isUnknown := func(member uint64) bool { return n.Members[member] == Member{} }
+	switch {
+	case in.Kind.HasSubject() && isUnknown(in.Subject):
+		return instruction.UnknownMember
+	case n.blockTime <= n.supervisors[in.By]:
+		return instruction.TooSoon
+	case !n.supervises(in.By):
+		return instruction.NotPermitted
+	case in.Kind.HasTo() && isUnknown(in.To.Member), in.Kind.HasFrom() && isUnknown(in.From.Member):
+		return instruction.UnknownMember
+	case in.Kind.HasTo() && !n.isOpen(in.To):
+		return instruction.UnknownAccount
+	case in.Asset != "" && !n.isRegistered(in.Asset):
+		return instruction.UnknownBond
+	case in.Kind == instruction.Freeze || in.Kind == instruction.FreezeBond:
+		n.frozen[position{in.To, in.Asset}] = true
+	case !in.Kind.HasSubject() && !n.frozen[position{in.To, in.Asset}]:
+	case in.Kind == instruction.Thaw:
+		delete(n.frozen, position{account: in.To})
+		n.lift(obstacle{refusal: instruction.MemberSuspended, member: in.To.Member})
+	case in.Kind == instruction.ThawBond:
+		delete(n.frozen, position{asset: in.Asset})
+		n.lift(obstacle{refusal: instruction.BeingRepaid, bond: in.Asset})
+	case !n.Members[defaulter].Suspended:
+		return instruction.NotSuspended
+	case in.Kind == instruction.MoveAccounts:
+		n.mandates = append(slices.Clip(n.mandates), in)
+	default:
+		n.revokers[defaulter] = true
+		for _, t := range n.trades {
+			t.revoked, t.isClosedOut = t.revoked|t.sidesOf(defaulter), t.isClosedOut || t.sidesOf(defaulter) != 0
+		}
+	}
+	return instruction.Settled
+}
+
+// freezeOn returns the refusal that a freeze gives a transfer, or 0.
+func (n *Ledger) freezeOn(in instruction.Instruction, cash cashAccounts) instruction.Outcome {
+	accounts := []instruction.Account{in.From, in.To}
+	if in.Amount > 0 {
+		accounts = append(accounts, cash[:]...)
+	}
+	switch {
+	case slices.ContainsFunc(accounts, func(account instruction.Account) bool { return n.frozen[position{account: account}] }):
+		return instruction.AccountFrozen
+	case n.frozen[position{asset: in.ISIN}]:
+		return instruction.BondFrozen
+	}
+	return 0
+}
+
+func (n *Ledger) takeOver(in instruction.Instruction) instruction.Outcome {
+	successor := instruction.Anyone
+	for _, mandate := range n.mandates {
+		prefix, isPattern := strings.CutSuffix(mandate.From.ID, "*")
+		if mandate.From == in.From || isPattern && mandate.From.Member == in.From.Member && strings.HasPrefix(in.From.ID, prefix) {
+			successor = mandate.Subject
+		}
+	}
+	switch {
+	case successor != in.By || n.isNamedSupervisor(in.By):
+		return instruction.NotPermitted
+	case n.Members[in.By].Suspended:
+		return instruction.MemberSuspended
+	case !n.isOpen(in.From):
+		return instruction.UnknownAccount
+	}
+	if refusal := cmp.Or(n.openIfNew(in), n.checkAssets(in)); refusal != 0 {
+		return refusal
+	} else if n.isClosed(in, n.now) {
+		return instruction.MissedCutOff
+	}
+	return n.settlePlain(in)
 }

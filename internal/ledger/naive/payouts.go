@@ -118,6 +118,8 @@ func (n *Ledger) refusePayout(in instruction.Instruction) instruction.Outcome {
 		return instruction.MemberSuspended
 	case !n.isOpen(in.From):
 		return instruction.UnknownAccount
+	case n.frozen[position{account: in.From}]:
+		return instruction.AccountFrozen
 	}
 	return 0
 }

@@ -192,10 +192,12 @@ func (n *Ledger) catchUp(t *trade) bool {
 	switch {
 	case n.overdue(t):
 		n.step(t, instruction.Lapsed)
+	case t.isClosedOut && !t.isLocked():
+		n.step(t, instruction.ClosedOut)
 	case t.revoked != 0 && t.isOneMembers() && !n.isDebt(t) && (len(t.sides) == 1 || n.protocol < 3):
 		n.step(t, instruction.Cancelled)
 	case t.revoked != 0:
-		t.inherited &^= t.revoked
+		t.inherited, t.isClosedOut = t.inherited&^t.revoked, false
 		if t.revoked&t.progress.Cancelling != 0 {
 			n.addLeaf(*t.request, instruction.Cancelled)
 			t.request, t.progress.Cancelling = nil, 0

@@ -125,7 +125,7 @@ func newRoughDay(seed uint64, validators []genesis.Validator, kind roughness) *d
 func (d *day) addAnything() {
 	anything, n := ledgertest.NewSource(d.seed), naive.New(d.file, d.holdings, naive.Limits(d.open(math.MaxInt).Limits))
 	anything.Schedules, anything.Payouts, anything.Collateral, anything.Unordered = true, true, true, true
-	anything.Locks = d.seed%2 == 1
+	anything.Locks, anything.Oversight = d.seed%2 == 1, d.seed%4 >= 2
 	for i := range d.blocks {
 		block, versions := &d.blocks[i], map[uint64]uint64{}
 		for id, member := range n.Members {
@@ -273,7 +273,7 @@ func (d *day) lostDebts(t *testing.T) (losses []string) {
 // isPaidOrForgiven lets a claim end with its link, since its coupon may not have been paid.
 func (f fate) isPaidOrForgiven() bool {
 	switch f.last.Outcome {
-	case instruction.Settled:
+	case instruction.Settled, instruction.ClosedOut:
 		return true
 	case instruction.Cancelled:
 		return f.last.Progress.Cancelling != 0 || f.From.Member == f.To.Member

@@ -241,9 +241,9 @@ func (n *Ledger) mayEnterRun(u unit, started *[]position) bool {
 		switch {
 		case slices.ContainsFunc(t.debits(), func(at position) bool { _, exists := n.owners[at.asset]; return !exists }):
 			return false
-		case n.suspended(t):
+		case n.suspended(t), n.freezeOn(t.transfer(), t.cashOfLeg()) == instruction.AccountFrozen:
 			return leaveOut(n.obstaclesOf(t, instruction.MemberSuspended)...)
-		case n.isFrozen(t.transfer().ISIN):
+		case n.isFrozen(t.transfer().ISIN), n.freezeOn(t.transfer(), t.cashOfLeg()) != 0:
 			return leaveOut(n.obstaclesOf(t, instruction.BeingRepaid)...)
 		}
 	}

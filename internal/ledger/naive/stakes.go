@@ -52,7 +52,7 @@ func (n *Ledger) stakeOf(k keyName, in instruction.Instruction) stake {
 	case instruction.ShareCash:
 		signFor(in.From, "all cash", math.MaxInt64)
 		signFor(in.To, "", 0)
-	case instruction.Total:
+	case instruction.Total, instruction.TakeOver:
 		s.allAccounts = true
 	case instruction.Pay, instruction.AskWithdrawal:
 		signFor(in.From, in.Currency, in.Amount)

@@ -38,6 +38,7 @@ type trade struct {
 	inherited instruction.Sides
 	// revokedAtUpgrade are the sides of a claim that have revoked any key in protocol version 2.
 	revokedAtUpgrade instruction.Sides
+	isClosedOut      bool
 	// raisedBy are the sides of a claim's trade.
 	raisedBy []instruction.Instruction
 	// releasedWithinLimits are the sides whose last hold a user with limits has lifted.

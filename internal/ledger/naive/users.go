@@ -122,7 +122,7 @@ func (n *Ledger) hasRoleFor(k keyName, in instruction.Instruction) bool {
 	switch in.Kind {
 	case instruction.Hold, instruction.Release, instruction.Modify, instruction.Cancel, instruction.Void, instruction.Reserve, instruction.Open,
 		instruction.Issue, instruction.Redeem, instruction.Fund, instruction.Withdraw, instruction.Register, instruction.Coupon,
-		instruction.ShareCash, instruction.AskWithdrawal, instruction.Sweep, instruction.Total, instruction.StartPayment, instruction.Unlock:
+		instruction.ShareCash, instruction.AskWithdrawal, instruction.Sweep, instruction.Total, instruction.StartPayment, instruction.Unlock, instruction.TakeOver:
 		return role >= instruction.Instructor
 	case instruction.Repay:
 		return role >= instruction.Instructor && k.member == in.Sender()

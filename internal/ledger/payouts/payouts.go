@@ -241,7 +241,11 @@ func (x *Run) permitPayout(in *instruction.Instruction) (state.Place, instructio
 	if !x.signersHoldOffice(in) || in.Kind == instruction.Repay && slices.ContainsFunc(in.Signatures[1:], isSuspended) {
 		return state.Place{}, instruction.NotPermitted
 	}
-	return x.Locate(in.From)
+	from, refusal := x.Locate(in.From)
+	if refusal == state.Unrefused {
+		refusal = x.FreezeOn(0, from.Party())
+	}
+	return from, refusal
 }
 
 // signersHoldOffice reports whether a payout is from its bond's issuer and, if it is a repayment, approved by enough operators.

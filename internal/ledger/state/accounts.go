@@ -51,6 +51,8 @@ func (u *Update) Locate(account instruction.Account) (Place, instruction.Outcome
 func (u *Update) LocateBoth(p *Prepared) (from, to Place, refusal instruction.Outcome) {
 	if p.Kind.IsPledging() {
 		return u.locatePledge(p)
+	} else if p.Kind == instruction.TakeOver {
+		return u.locateTakeOver(p)
 	}
 	seller, buyer, refusal := u.parties(p.From.Member, p.To.Member)
 	if refusal == Unrefused {

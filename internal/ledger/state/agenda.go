@@ -86,6 +86,10 @@ const (
 	UnagreedFigure
 	// decimalsFigure is a bond's face decimals.
 	decimalsFigure
+	// frozenAccountFigure and frozenBondFigure are 1 during a freeze, and closeOutFigure counts a member's close-outs.
+	frozenAccountFigure
+	frozenBondFigure
+	closeOutFigure
 )
 
 func (at Place) Figure() Figure {

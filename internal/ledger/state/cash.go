@@ -9,6 +9,9 @@ import (
 // ShareCash has one account pay and be paid in another, or in itself again.
 func (u *Update) ShareCash(p *Prepared) instruction.Outcome {
 	from, to, refusal := u.LocateBoth(p)
+	if refusal == Unrefused { // Or a frozen account's coupons could be led out of it.
+		refusal = u.FreezeOn(0, from.Party())
+	}
 	if refusal != Unrefused {
 		return refusal
 	}

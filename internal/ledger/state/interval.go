@@ -22,8 +22,10 @@ func (u *Update) Interval() *Interval {
 			if e.Value < 0 {
 				v.ended[f] = min(v.ended[f]+uint64(-e.Value), MaxPosition)
 			}
-		case unsolicitedFigure, cashFigure, suspendedFigure:
+		case unsolicitedFigure, cashFigure, suspendedFigure, frozenAccountFigure:
 			v.changed[f] = true
+		case frozenBondFigure: // It counts for every account.
+			v.changed[frozenBondFigure] = true
 		}
 	}
 	return v
@@ -47,7 +49,8 @@ func (v *Interval) Taken(at Place) uint64 {
 
 // HasChanged reports whether an account or its member may have had other settings at some point.
 func (v *Interval) HasChanged(p Party) bool {
-	return v.changed[unsolicitedFigure|Figure(p.Word())] || v.changed[cashFigure|Figure(p.Word())] || v.changed[suspendedFigure|Figure(p.Member)]
+	return v.changed[unsolicitedFigure|Figure(p.Word())] || v.changed[cashFigure|Figure(p.Word())] || v.changed[suspendedFigure|Figure(p.Member)] ||
+		v.changed[frozenAccountFigure|Figure(p.Word())] || v.changed[frozenBondFigure]
 }
 
 // Least returns the least that a position has held at any point from the clock's time to the present.

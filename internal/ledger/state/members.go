@@ -116,6 +116,12 @@ func (m *Members) Authorise(in *instruction.Instruction) error {
 		}
 	}
 	switch {
+	case in.Kind.IsBySupervisor() && !m.IsNamedSupervisor(in.By):
+		return instruction.SignerNotPermitted.At("by", "member %d is not a supervisor", in.By)
+	case in.Kind.IsBySupervisor() && len(in.Signatures) <= max(int(m.Roles.OperatorThreshold), 1):
+		return instruction.SignersMissing.At("signatures", "%d operators must sign beside the supervisor", max(m.Roles.OperatorThreshold, 1))
+	case in.Kind.IsBySupervisor():
+		return m.CheckOperators(in.Signatures[1:])
 	case in.Kind.ByOperators():
 		return cmp.Or(m.CheckOperators(in.Signatures), checkThreshold(in, int(m.Roles.OperatorThreshold)))
 	case in.Kind == instruction.Repay:

@@ -3,14 +3,19 @@ package state
 import (
 	"slices"
 
+	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/codec"
 )
 
-// Oversight is who supervises the network, from protocol version 4 on. Its lists are replaced, never changed.
+// Oversight is who supervises the network, and what has been done about defaults, from protocol version 4 on. Its lists are replaced, never changed.
 type Oversight struct {
 	Supervisors []Supervisor
 	// Handovers are the bonds that the operators have assigned. The list has each bond once.
 	Handovers []Handover
+	// Frozen has the figures of the frozen accounts and bonds, in order. Until HasEverFrozen, no trade looks at it.
+	Frozen        []Figure
+	HasEverFrozen bool
+	Mandates      []Mandate
 }
 
 // A Supervisor may read every member's books at any block time after NoticeUntil, in Unix milliseconds.
@@ -57,7 +62,9 @@ func (o *Oversight) HandOver(next Handover, now int64) {
 	o.Handovers = append(slices.DeleteFunc(slices.Clone(o.Handovers), isOver), next)
 }
 
-func (o *Oversight) isEmpty() bool { return len(o.Supervisors)+len(o.Handovers) == 0 }
+func (o *Oversight) isEmpty() bool {
+	return len(o.Supervisors)+len(o.Handovers)+len(o.Mandates) == 0 && !o.HasEverFrozen
+}
 
 func (o *Oversight) encode(e codec.Encoder) {
 	e.Number(len(o.Supervisors))
@@ -67,6 +74,15 @@ func (o *Oversight) encode(e codec.Encoder) {
 	e.Number(len(o.Handovers))
 	for _, h := range o.Handovers {
 		e.Numbers(h.Bond, uint64(h.NoticeUntil))
+	}
+	e.Numbers(codec.PackFlags(o.HasEverFrozen), uint64(len(o.Frozen)))
+	for _, f := range o.Frozen {
+		e.Numbers(uint64(f))
+	}
+	e.Number(len(o.Mandates))
+	for _, m := range o.Mandates {
+		e.Numbers(m.Accounts.Member, m.Successor)
+		e.Sized([]byte(m.Accounts.ID))
 	}
 }
 
@@ -80,5 +96,13 @@ func (m *Members) decodeOversight(d *codec.Decoder) {
 	}
 	for count := d.Count(UnknownAsset); count > 0 && d.Err == nil; count-- {
 		m.Handovers = append(m.Handovers, Handover{d.Number(), int64(d.Number())})
+	}
+	m.HasEverFrozen = d.Number() != 0
+	for count := d.Count(codec.Unlimited); count > 0 && d.Err == nil; count-- {
+		m.Frozen = append(m.Frozen, Figure(d.Number()))
+	}
+	for count := d.Count(codec.Unlimited); count > 0 && d.Err == nil; count-- {
+		member, successor := d.Number(), d.Number()
+		m.Mandates = append(m.Mandates, Mandate{instruction.Account{Member: member, ID: string(d.Take(d.Count(instruction.MaxSize)))}, successor})
 	}
 }

@@ -111,6 +111,11 @@ func (u *Update) TransferBetween(p *Prepared, body []byte, seller, buyer Place) 
 // Settle moves both the securities and the cash, or neither.
 // A bond is never a currency, so the two legs can't touch the same position.
 func (u *Update) Settle(e *Exchange) instruction.Outcome {
+	if u.Members.HasEverFrozen && e.Kind != instruction.Unlock { // A lock's payment may have been made.
+		if refusal := u.FreezeOnExchange(e); refusal != Unrefused {
+			return refusal
+		}
+	}
 	var securities, cash leg
 	seller, buyer := e.Seller, e.Buyer
 	if e.Quantity > 0 {

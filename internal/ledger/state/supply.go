@@ -89,6 +89,9 @@ func (u *Update) permit(p *Prepared, s issuance, account instruction.Account) (P
 	case at.Asset != UnknownAsset:
 		_, refusal = u.CheckTrade(p)
 	}
+	if refusal == Unrefused {
+		refusal = u.FreezeOn(p.Bond, at.Party())
+	}
 	if refusal == Unrefused && u.BondWatcher.IsFrozen(at.Asset) {
 		refusal = instruction.BeingRepaid
 	}

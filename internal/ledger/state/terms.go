@@ -177,7 +177,7 @@ func (u *Update) CheckAssets(p *Prepared) (Lot, instruction.Outcome) {
 // CheckTrade is CheckAssets for a quantity that must also keep to its bond's terms.
 func (u *Update) CheckTrade(p *Prepared) (Lot, instruction.Outcome) {
 	lot, refusal := u.CheckAssets(p)
-	if refusal == Unrefused {
+	if refusal == Unrefused && p.Kind != instruction.TakeOver {
 		refusal = lot.check(p.Quantity)
 	}
 	return lot, refusal

@@ -221,7 +221,9 @@ func (x *Run) settleGroup(group []*trade, plan *state.Plan) {
 	for i, t := range group {
 		refusal := instruction.MemberSuspended
 		if !x.isSuspended(t) {
-			refusal = plan.Judge(i)
+			if refusal = x.freezeOn(t); refusal == state.Unrefused {
+				refusal = plan.Judge(i)
+			}
 		}
 		if refusal != state.Unrefused {
 			x.refuseInGroup(t, group, refusal)

@@ -120,9 +120,11 @@ func (x *Run) requestOfLock(p *state.Prepared, body []byte, t *trade) instructio
 
 // startPayment refuses where the payment would better not be made. Once it has settled, none of that counts any more.
 func (x *Run) startPayment(old *trade, agent uint32) instruction.Outcome {
-	switch {
+	switch freeze := x.freezeOnLock(old); {
 	case x.isSuspended(old) || x.IsSuspended(agent):
 		return instruction.MemberSuspended
+	case freeze != state.Unrefused:
+		return freeze
 	case x.Terms.Of(x.Assets.Index(old.bond)).Repaid:
 		return instruction.Repaid
 	case x.BondWatcher.IsFrozen(x.Assets.Index(old.bond)):
@@ -136,6 +138,10 @@ func (x *Run) startPayment(old *trade, agent uint32) instruction.Outcome {
 	return instruction.Settled
 }
 
+func (x *Run) freezeOnLock(t *trade) instruction.Outcome {
+	return x.FreezeOn(t.bond, t.extras.lock.source, t.extras.lock.receiver)
+}
+
 // unlock takes the secret that delivers only once the payment has started. The agent starts one payment for a pair of hashes, so a
 // secret that has become known delivers no second lock.
 func (x *Run) unlock(p *state.Prepared, t *trade, sender uint32) instruction.Outcome {
@@ -145,6 +151,8 @@ func (x *Run) unlock(p *state.Prepared, t *trade, sender uint32) instruction.Out
 		return instruction.NotPermitted
 	case p.Secret == nil && x.isSuspended(t):
 		return instruction.MemberSuspended
+	case p.Secret == nil && x.freezeOnLock(t) != state.Unrefused:
+		return x.freezeOnLock(t)
 	case p.Secret == nil:
 	case p.Secret.Hash() == hashes.Returns:
 		return x.endLock(t, false)
@@ -159,7 +167,7 @@ func (x *Run) unlock(p *state.Prepared, t *trade, sender uint32) instruction.Out
 // endLock empties a lock, and returns the request's outcome. If that is a refusal, the lock stays.
 func (x *Run) endLock(t *trade, delivers bool) instruction.Outcome {
 	l, e := t.extras.lock, t.exchange(t.whole)
-	if !delivers {
+	if e.Kind = instruction.Unlock; !delivers {
 		e.Buyer = l.source.Place()
 	}
 	switch {
@@ -207,7 +215,7 @@ func (x *Run) endLockInCash(t *trade, to state.Party) instruction.Outcome {
 		claim.To, _ = claim.From.Source()
 		ending = instruction.Cancelled
 	}
-	e := state.Exchange{Kind: claim.Kind, Seller: to.Place(), Buyer: t.seller.Place(), Cash: state.AssetCode(claim.Currency),
+	e := state.Exchange{Kind: instruction.Unlock, Seller: to.Place(), Buyer: t.seller.Place(), Cash: state.AssetCode(claim.Currency),
 		Movement: instruction.Movement{Amount: claim.Amount}, SellersCash: x.CashAccountOf(to)}
 	if outcome := x.Settle(&e); outcome != instruction.Settled {
 		return outcome

@@ -72,9 +72,9 @@ func (x *Run) awaitObstacle(t *trade, refusal, step instruction.Outcome) {
 	t.leaveQueue()
 	switch t.step, t.deferredTo = step, deferredTo; {
 	case deferredTo != 0: // The clock has yet to try it.
-	case refusal == instruction.MemberSuspended:
+	case refusal == instruction.MemberSuspended, refusal == instruction.AccountFrozen:
 		t.obstruction = obstructionOf(state.Suspension, instruction.BothSides)
-	case refusal == instruction.BeingRepaid:
+	case refusal == instruction.BeingRepaid, refusal == instruction.BondFrozen:
 		t.obstruction = obstructionOf(state.Freeze, instruction.BothSides)
 	case refusal == instruction.Overflow:
 		t.obstruction = obstructionOf(state.FullPosition, instruction.BothSides)
@@ -160,10 +160,10 @@ func (x *Run) refuseInGroup(refused *trade, group []*trade, refusal instruction.
 
 // barOn returns the suspension or the freeze that is in a trade's way, or zero.
 func (x *Run) barOn(t *trade) obstruction {
-	switch {
-	case x.isSuspended(t):
+	switch freeze := x.freezeOn(t); {
+	case x.isSuspended(t), freeze == instruction.AccountFrozen:
 		return obstructionOf(state.Suspension, instruction.BothSides)
-	case t.remaining().Quantity > 0 && x.BondWatcher.IsFrozen(x.Assets.Index(t.bond)):
+	case freeze == instruction.BondFrozen, t.remaining().Quantity > 0 && x.BondWatcher.IsFrozen(x.Assets.Index(t.bond)):
 		return obstructionOf(state.Freeze, instruction.BothSides)
 	}
 	return 0

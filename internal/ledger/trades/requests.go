@@ -134,6 +134,10 @@ func (x *Run) revokedSides(t *trade) (sides instruction.Sides) {
 // had come to regret. Any Cancel from the revoking side is withdrawn: the thief may have sent it, and the other side
 // could still agree to it.
 func (x *Run) disown(old *trade, revoked instruction.Sides) {
+	if !old.isLocked() && x.isClosedOut(old) {
+		x.end(old, instruction.ClosedOut)
+		return
+	}
 	if !old.isAgreedByTwo() && !x.outlastsObstacles(old) && (!old.matched || x.Protocol < 3) {
 		x.end(old, instruction.Cancelled)
 		return

@@ -33,7 +33,7 @@ func (x *Run) isRevokedSince(t *trade, member, seen uint32) bool {
 	r := x.register
 	names := func(version uint64) bool { return r.revokedKeys.Get([2]uint64{uint64(member), version}) > seen }
 	lacksSigners := t.kind == instruction.Claim && t.extra().signers == nil // Protocol version 2 has raised it.
-	if seen > r.shareOf(member).revocations || names(allKeys) || lacksSigners && x.Protocol >= 3 {
+	if seen > r.shareOf(member).revocations || names(allKeys) || names(closedOut) || lacksSigners && x.Protocol >= 3 {
 		return true
 	}
 	for open := range t.withRequest {

@@ -78,7 +78,7 @@ func (x *Run) try(t *trade, part instruction.Movement, wait bool) (instruction.O
 
 // isSuspended reports whether a member that the trade needs is. A pledge's taker needs nothing of its owner.
 func (x *Run) isSuspended(t *trade) bool {
-	return x.IsSuspended(t.members[0]) || x.IsSuspended(t.members[1]) && t.kind != instruction.EndPledge
+	return x.IsSuspended(t.members[0]) || x.IsSuspended(t.members[1]) && !t.kind.IsSentByTaker()
 }
 
 func (t *trade) exchange(part instruction.Movement) state.Exchange {

@@ -166,7 +166,7 @@ func (t *trade) addTaker(in *instruction.Instruction, members *state.Members) {
 	switch owner := t.members[0]; in.Kind {
 	case instruction.Pledge:
 		t.members[1], _ = members.Index(in.Subject)
-	case instruction.EndPledge:
+	case instruction.EndPledge, instruction.TakeOver:
 		taker, _ := members.Index(in.By)
 		t.members, t.sides[0].Sender = [2]uint32{taker, owner}, taker
 	}

@@ -231,6 +231,9 @@ func (x *Run) carryOut(p *state.Prepared, waiting *trade) instruction.Outcome {
 		return instruction.Repaid
 	case isPlain && x.isSuspended(&t):
 		return instruction.MemberSuspended
+	case p.Kind == instruction.TakeOver:
+		x.replace(waiting, nil)
+		return x.TransferBetween(p, body, t.seller.Place(), t.buyer.Place())
 	case isPlain:
 		x.replace(waiting, nil)
 		return x.notePlain(p, x.TransferBetween(p, body, t.seller.Place(), t.buyer.Place()))

@@ -169,7 +169,7 @@ func leastRole(in *instruction.Instruction, signer int) instruction.UserRole {
 		instruction.Hold, instruction.Release, instruction.Cancel, instruction.Void, instruction.Reserve, instruction.Open,
 		instruction.Issue, instruction.Redeem, instruction.Fund, instruction.Withdraw, instruction.Coupon, instruction.Register,
 		instruction.Modify, instruction.Pledge, instruction.EndPledge, instruction.ShareCash, instruction.AskWithdrawal, instruction.Sweep, instruction.Total,
-		instruction.StartPayment, instruction.Unlock:
+		instruction.StartPayment, instruction.Unlock, instruction.TakeOver:
 		return instruction.Instructor
 	case instruction.Repay:
 		if signer == 0 {

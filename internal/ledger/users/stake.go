@@ -43,7 +43,7 @@ func stakeOf(in *instruction.Instruction, member uint64) stake {
 		s.to = true
 	case instruction.Issue, instruction.Fund, instruction.Redeem, instruction.Withdraw:
 		s.from, s.whole, s.bonds, s.cash = in.By != member, in.By == member, in.Quantity > 0, in.Amount > 0
-	case instruction.Coupon, instruction.Repay, instruction.Register, instruction.Total, instruction.Claim, instruction.StartPayment, instruction.Unlock:
+	case instruction.Coupon, instruction.Repay, instruction.Register, instruction.Total, instruction.Claim, instruction.StartPayment, instruction.Unlock, instruction.TakeOver:
 		s.whole = true
 	}
 	return s

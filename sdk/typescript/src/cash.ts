@@ -12,7 +12,7 @@ export function checkCash(terms: Terms): void {
   const { kind, ref, schedule } = terms;
   check(isClaims(ref) === (kind === "CLAIM") && !isClaims(schedule?.with) && !isClaims(schedule?.after), "only a CLAIM has a ref that begins with ~claim-, and nothing can be linked to it");
   check(!schedule?.noClaims || /^(DVP|DELIVER|RECEIVE)/.test(kind), `a ${kind} raises no market claim`);
-  check(!schedule || !["CLAIM", "SHARE_CASH", "ASK_WITHDRAWAL", "SWEEP"].includes(kind), `${kind} has no schedule`);
+  check(!schedule || !["CLAIM", "SHARE_CASH", "ASK_WITHDRAWAL", "SWEEP", "TAKE_OVER"].includes(kind), `${kind} has no schedule`);
   if (terms.kind === "CLAIM") check(typeof terms.target === "object" && terms.record > 0n, "a CLAIM names its record time and its trade's sender");
   if (terms.kind === "SHARE_CASH") check(terms.from.member === terms.to.member, "both accounts must be the sender's");
   if (terms.kind === "ASK_WITHDRAWAL" || terms.kind === "SWEEP") {

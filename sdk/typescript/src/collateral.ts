@@ -24,6 +24,12 @@ export function checkPledging(terms: Terms, from?: Account, to?: Account): void 
   } else {
     check(isOrdinary(from) && isOrdinary(to), "only a PLEDGE or an END_PLEDGE may name a pledge account");
   }
+  if (terms.kind === "TAKE_OVER") {
+    check((terms.securities === undefined) !== (terms.cash === undefined), "a TAKE_OVER moves securities or cash, and not both");
+    check(terms.to.member === terms.by && terms.from.member !== terms.by, "to must be the sender's account, and from another member's");
+  }
+  if (terms.kind === "MOVE_ACCOUNTS") check(terms.subject !== terms.from.member, "a member can't succeed itself");
+  if (terms.kind === "FREEZE_BOND" || terms.kind === "THAW_BOND") check(terms.asset.length > 3, "asset must be an ISIN");
 }
 
 export function checkLinksAndRepo({ kind, ref, schedule = {} }: Terms): void {

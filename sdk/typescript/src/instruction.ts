@@ -112,6 +112,14 @@ const kinds = {
   TOTAL: { byte: 49, fields: ["by", "asset"], signers: ["by"] },
   START_PAYMENT: { byte: 55, fields: ["by", "target"], signers: ["by"] },
   UNLOCK: { byte: 56, fields: ["by", "target"], signers: ["by"] },
+  // A supervisor sends all of these but TAKE_OVER, and operators cosign: docs/specification/supervision.md.
+  FREEZE: { byte: 57, fields: ["by", "to"], signers: ["by"] },
+  THAW: { byte: 58, fields: ["by", "to"], signers: ["by"] },
+  FREEZE_BOND: { byte: 59, fields: ["by", "asset"], signers: ["by"] },
+  THAW_BOND: { byte: 60, fields: ["by", "asset"], signers: ["by"] },
+  CLOSE_OUT: { byte: 61, fields: ["by", "subject"], signers: ["by"] },
+  MOVE_ACCOUNTS: { byte: 62, fields: ["by", "from", "subject"], signers: ["by"] },
+  TAKE_OVER: { byte: 63, fields: ["by", "from", "to"], signers: ["by"] },
   APPROVE: { byte: 20, fields: ["by", "target", "termsHash"], signers: ["by"] },
   ADD_USER: { byte: 42, fields: ["by", "key", "rights"], signers: ["by"] },
   REVOKE_USER: { byte: 43, fields: ["by", "version"], signers: ["by"] },
@@ -133,14 +141,16 @@ export type Kind = keyof typeof kinds;
 const kindNames = Object.keys(kinds) as Kind[];
 const kindsByByte = new Map<number, Kind>(kindNames.map((name) => [kinds[name].byte, name]));
 const oneSidedKinds: Kind[] = ["DELIVER", "RECEIVE", "DELIVER_FREE", "RECEIVE_FREE"];
-const operatorKinds: Kind[] = ["ADMIT", "SUSPEND", "REINSTATE", "RETRACT", "APPOINT", "DISMISS", "ASSIGN", "ANNOUNCE_KEY", "RESTORE_KEY", "ADD_HOLIDAY", "SET_CUTOFFS"];
+const operatorKinds: Kind[] = ["ADMIT", "SUSPEND", "REINSTATE", "RETRACT", "APPOINT", "DISMISS", "ASSIGN", "ANNOUNCE_KEY", "RESTORE_KEY", "ADD_HOLIDAY", "SET_CUTOFFS",
+  "FREEZE", "THAW", "FREEZE_BOND", "THAW_BOND", "CLOSE_OUT", "MOVE_ACCOUNTS"];
+const hasOneLeg = (kind: Kind): boolean => kind === "END_PLEDGE" || kind === "TAKE_OVER";
 
 /**
  * Terms are what a member asks for, under a ref that is used once, for ever. A stamp is no term, and may differ between copies:
  * it is the time that the signatures are to give, in milliseconds since 1970, if not that of this machine's clock.
  */
 export type Terms = { [K in Kind]: { kind: K; ref: string; stamp?: bigint; schedule?: Schedule } & Pick<Fields, (typeof kinds)[K]["fields"][number]> & Optional<K> }[Kind];
-type Optional<K extends Kind> = K extends keyof typeof extras ? Partial<Pick<Fields, (typeof extras)[K]>> : K extends "END_PLEDGE" ? Partial<Pick<Fields, "securities" | "cash">> : unknown;
+type Optional<K extends Kind> = K extends keyof typeof extras ? Partial<Pick<Fields, (typeof extras)[K]>> : K extends "END_PLEDGE" | "TAKE_OVER" ? Partial<Pick<Fields, "securities" | "cash">> : unknown;
 
 /** These kinds may end in one more field. A REGISTER's asset says whether it does, and for the others a bit in the kind's byte. */
 const extras = { REPAY: "otherOperators", ADMIT: "name", SET_CUTOFFS: "cutoffZone", REGISTER: "bondTerms", DELIVER_FREE: "lock", RECEIVE_FREE: "lock", UNLOCK: "secret" } as const;
@@ -316,14 +326,14 @@ export const fieldsOf = (terms: Terms): Partial<Fields> => terms;
 
 function eachField<T>(terms: Terms, visit: (codec: Codec<any>, value: unknown) => T): T[] {
   const names = [...kinds[terms.kind].fields, ...(hasExtra(terms) ? [extraOf(terms.kind)!] : [])];
-  if (terms.kind === "END_PLEDGE") names.push(terms.cash ? "cash" : "securities");
+  if (hasOneLeg(terms.kind)) names.push(fieldsOf(terms).cash ? "cash" : "securities");
   return names.map((field) => visit(codecs[field], fieldsOf(terms)[field]));
 }
 
 export const isProceeds = (terms: Terms): terms is Extract<Terms, { kind: "INTEREST" | "PRINCIPAL" }> => terms.kind === "INTEREST" || terms.kind === "PRINCIPAL";
 
 export const mayHaveProgress = (terms: Terms): boolean =>
-  ("from" in terms && "to" in terms && terms.kind !== "SHARE_CASH" && terms.kind !== "ASK_WITHDRAWAL") || "record" in terms || isProceeds(terms) || terms.kind === "TOTAL";
+  ("from" in terms && "to" in terms && !["SHARE_CASH", "ASK_WITHDRAWAL", "TAKE_OVER"].includes(terms.kind)) || "record" in terms || isProceeds(terms) || terms.kind === "TOTAL";
 
 function checkPayout(record: bigint, { due, giveUp, wait, ...others }: Schedule): void {
   check((due || record) >= record && (giveUp || record) >= record, "record must not be after the payment");
@@ -334,7 +344,7 @@ function checkTerms(terms: Terms): void {
   check(kindNames.includes(terms.kind), `kind ${terms.kind} is unknown`);
   const wanted: string[] = ["kind", "ref", ...kinds[terms.kind].fields];
   const optional = ["stamp", ...(wanted.includes("from") && (wanted.includes("to") || wanted.includes("record")) ? ["schedule"] : [])];
-  optional.push(...(terms.kind === "END_PLEDGE" ? ["securities", "cash"] : [extraOf(terms.kind) ?? "stamp"]));
+  optional.push(...(hasOneLeg(terms.kind) ? ["securities", "cash"] : [extraOf(terms.kind) ?? "stamp"]));
   // A field that was dropped in silence could turn a payment into a gift.
   const given = [...Object.keys(terms), ...fieldNames.filter((field) => fieldsOf(terms)[field] !== undefined)];
   for (const field of given) check(wanted.includes(field) || optional.includes(field), `${terms.kind} has no ${field}`);
@@ -366,7 +376,7 @@ export function encodeTerms(terms: Terms): Uint8Array {
   const schedule = terms.schedule ? encodeSchedule(terms.schedule) : "";
   const kind = u8(kinds[terms.kind].byte | (schedule.length > 0 ? scheduled : 0) | (hasExtra(terms) && terms.kind !== "REGISTER" ? extended : 0));
   const fields = eachField(terms, (codec, value) => codec.write(value));
-  if (terms.kind === "END_PLEDGE") fields.splice(terms.cash ? -1 : fields.length, 0, emptyLeg);
+  if (hasOneLeg(terms.kind)) fields.splice(fieldsOf(terms).cash ? -1 : fields.length, 0, emptyLeg);
   return join([kind, sized(terms.ref), ...fields, schedule]);
 }
 
@@ -562,7 +572,7 @@ export function readTerms(reader: Reader, afterRef?: () => void): Terms {
   afterRef?.();
   const fields = Object.fromEntries(kinds[kind].fields.map((field) => [field, codecs[field].read(reader)]));
   if (first & extended || (kind === "REGISTER" && String(fields.asset).length > 3)) fields[extraOf(kind)!] = codecs[extraOf(kind)!].read(reader) as any;
-  for (const leg of kind === "END_PLEDGE" ? (["securities", "cash"] as const) : []) {
+  for (const leg of hasOneLeg(kind) ? (["securities", "cash"] as const) : []) {
     const value = codecs[leg].read(reader);
     if (Object.values(value).some(Boolean)) fields[leg] = value;
   }

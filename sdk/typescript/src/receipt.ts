@@ -27,6 +27,7 @@ const outcomes = {
   43: "missed the cut-off", 44: "the day has begun", 45: "the linked instruction is not open", 46: "a linked instruction failed", 47: "the links contradict each other",
   48: "amendment refused", 49: "too many changes at once", 50: "nothing to retract", 51: "no such notice", 52: "the notice has not run out",
   56: "returned to the seller", 57: "wrong secret", 58: "the bonds are locked",
+  59: "the account is frozen", 60: "the bond is frozen", 61: "closed out", 62: "the member is not suspended",
 } as const;
 
 const steps = {

@@ -66,6 +66,15 @@ test("on a real network", { timeout: 180_000 }, async (t) => {
     }
   });
 
+  await t.test("nothing is taken over without a mandate", async () => {
+    const route = { kind: "TAKE_OVER", by: 1n, from: { member: 2n, account: "1" }, to: { member: 1n, account: "1" } } as const;
+    for (const leg of [{ ref: "TO-1", securities: { isin: "XS0000000017", quantity: 1n } }, { ref: "TO-2", cash: { currency: "USD", amount: 1n } }]) {
+      const { outcome, file } = await client.submit(await devnet.sign({ ...route, ...leg }, 1));
+      assert.equal(outcome, "not permitted");
+      devnet.verify(file);
+    }
+  });
+
   await t.test("an account is opened and paid, and pays a coupon", async () => {
     const from = { member: 1n, account: "Paying agent/USD" };
     const cash = (amount: bigint) => ({ currency: "USD", amount });

@@ -15,6 +15,13 @@ func (c *Chain) SetLag(lag time.Duration) {
 	c.Lag = lag
 }
 
+// SetClockBudget sets ClockBudget on a chain that is running.
+func (c *Chain) SetClockBudget(budget int) {
+	c.stepping.Lock()
+	defer c.stepping.Unlock()
+	c.ClockBudget = budget
+}
+
 // slowClock gives each node's ledger the chain's ClockBudget.
 type slowClock struct{ chain *Chain }
 

@@ -1,0 +1,141 @@
+package state
+
+import (
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+)
+
+// A Mandate lets a successor take over a suspended member's accounts. Of those that fit an account, the latest counts.
+type Mandate struct {
+	// Accounts has a pattern for its identifier, as a user's rights do.
+	Accounts  instruction.Account
+	Successor uint64
+}
+
+// isFrozen reports whether an account's or a bond's figure is 1, as of now.
+func (u *Update) isFrozen(f Figure) bool {
+	_, isNow := slices.BinarySearch(u.Members.Frozen, f)
+	return isNow != (u.leadOf(f).net != Supply{})
+}
+
+// FreezeOn returns the refusal that a freeze gives a movement of a bond, or of cash if that is 0, in or out of some accounts.
+func (u *Update) FreezeOn(bond uint64, accounts ...Party) instruction.Outcome {
+	switch {
+	case !u.Members.HasEverFrozen:
+	case slices.ContainsFunc(accounts, func(p Party) bool { return u.isFrozen(frozenAccountFigure | Figure(p.Word())) }):
+		return instruction.AccountFrozen
+	case bond != 0 && u.isFrozen(frozenBondFigure|Figure(u.Assets.Index(bond))):
+		return instruction.BondFrozen
+	}
+	return Unrefused
+}
+
+// FreezeOnExchange is FreezeOn for both legs.
+func (u *Update) FreezeOnExchange(e *Exchange) instruction.Outcome {
+	bond, seller, buyer := e.Bond*min(e.Quantity, 1), e.Seller.Party(), e.Buyer.Party()
+	if e.Amount == 0 {
+		return u.FreezeOn(bond, seller, buyer)
+	}
+	return u.FreezeOn(bond, seller, buyer, e.SellersCash.For(seller), e.BuyersCash.For(buyer))
+}
+
+// FreezeAccount carries out a Freeze or a Thaw.
+func (u *Update) FreezeAccount(account instruction.Account, frozen bool) instruction.Outcome {
+	member, known := u.Members.Index(account.Member)
+	if !known {
+		return instruction.UnknownMember
+	}
+	at, refusal := u.find(member, account.ID, &guess{})
+	if refusal != Unrefused {
+		return refusal
+	}
+	return u.setFrozen(frozenAccountFigure|Figure(at.Party().Word()), frozen)
+}
+
+// FreezeBond carries out a FreezeBond or a ThawBond.
+func (u *Update) FreezeBond(isin string, frozen bool) instruction.Outcome {
+	bond := u.Assets.Index(AssetCode(isin))
+	if bond == UnknownAsset {
+		return instruction.UnknownBond
+	}
+	return u.setFrozen(frozenBondFigure|Figure(bond), frozen)
+}
+
+func (u *Update) setFrozen(f Figure, frozen bool) instruction.Outcome {
+	switch at, was := slices.BinarySearch(u.Members.Frozen, f); {
+	case frozen && !was:
+		own := u.OwnMembers()
+		own.Frozen, own.HasEverFrozen = slices.Insert(slices.Clone(own.Frozen), at, f), true
+		u.noteChange(f, 1)
+	case !frozen && was:
+		own := u.OwnMembers()
+		if own.Frozen = slices.Delete(slices.Clone(own.Frozen), at, at+1); !u.noteChange(f, -1) {
+			u.LiftIfThawed(Event{Changed, uint64(f), -1})
+		}
+	}
+	return instruction.Settled
+}
+
+// LiftIfThawed wakes the trades that may wait for the thaw which an event is, if it is one.
+func (u *Update) LiftIfThawed(e Event) {
+	switch subject := e.Subject % uint64(unsolicitedFigure); {
+	case e.Value > 0:
+	case Figure(e.Subject-subject) == frozenAccountFigure:
+		u.CreditWatcher.Lift(Suspension, uint64(PartyOf(subject).Member))
+	case Figure(e.Subject-subject) == frozenBondFigure:
+		u.CreditWatcher.Lift(Freeze, u.Assets.Codes[subject])
+	}
+}
+
+// DeferCloseOut leaves a member's close-out to the clock, if that is behind. So what was due earlier still settles.
+func (u *Update) DeferCloseOut(member uint32) bool {
+	return u.noteChange(closeOutFigure|Figure(member), 1)
+}
+
+// AwaitsCloseOut reports whether the clock has yet to reach one of a member's.
+func (u *Update) AwaitsCloseOut(member uint32) bool {
+	return u.leads.byFigure.Get(uint64(closeOutFigure|Figure(member))).net != Supply{}
+}
+
+// ClosedOut returns the index of the member whose close-out the event is, if it is one.
+func (e Event) ClosedOut() (member uint32, is bool) {
+	subject := Figure(e.Subject) ^ closeOutFigure
+	return uint32(subject), e.Kind == Changed && subject < unsolicitedFigure
+}
+
+// AddMandate takes the place of any for the same pattern.
+func (o *Oversight) AddMandate(next Mandate) {
+	o.Mandates = append(slices.DeleteFunc(slices.Clone(o.Mandates), func(m Mandate) bool { return m.Accounts == next.Accounts }), next)
+}
+
+// EndMandates ends all for a member's accounts.
+func (o *Oversight) EndMandates(member uint64) {
+	o.Mandates = slices.DeleteFunc(slices.Clone(o.Mandates), func(m Mandate) bool { return m.Accounts.Member == member })
+}
+
+func (o *Oversight) succeeds(successor uint64, account instruction.Account) bool {
+	for _, m := range slices.Backward(o.Mandates) {
+		if m.Accounts.Member == account.Member && instruction.AccountFits(m.Accounts.ID, account.ID) {
+			return m.Successor == successor && !o.IsNamedSupervisor(successor)
+		}
+	}
+	return false
+}
+
+// locateTakeOver is LocateBoth for a TakeOver. It opens the successor's account.
+func (u *Update) locateTakeOver(p *Prepared) (from, to Place, refusal instruction.Outcome) {
+	if !u.Members.succeeds(p.By, p.From) {
+		return from, to, instruction.NotPermitted
+	}
+	owner, _ := u.Members.Index(p.From.Member)
+	successor, _, refusal := u.parties(p.By, p.By)
+	if refusal == Unrefused {
+		from, refusal = u.find(owner, p.From.ID, &guess{})
+	}
+	if refusal != Unrefused {
+		return from, to, refusal
+	}
+	opened, refusal := u.EnsureOpen(successor, p.To.ID)
+	return from, opened.Place(), refusal
+}
