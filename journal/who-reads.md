@@ -22,12 +22,12 @@ The stake table carries who is approved, and the one function that picks relays 
 | Choice | Taken | Not taken, and why |
 |---|---|---|
 | An account's alias | Reversible, in 35 characters. That limits names to 24 | A hash and a table. The table is state that every machine of a desk must share, and whose loss loses the names |
-| The cipher | A Feistel network over AES | A 32-bit tag as a nonce, which repeats within 65,000 names |
-| A client | A keyed hash, and the name encrypted under it, by the two firms' X25519 agreement | A hash alone, which can't name the client in an allegement. One key for all members, which every relay that is a member would have |
+| The cipher | Adiantum, a published cipher for blocks of any length from 16 bytes, from a library that passes the designers' test vectors | A 32-bit tag as a nonce, which repeats within 65,000 names. AES-SIV and key wrap, whose tags leave 8 and 16 of the 24 bytes. Eight Feistel rounds over AES, which we had first: a model-run review found no flaw, but it was ours alone, and aliases outlive any release |
+| A client | The same cipher with 12 bytes of zeros as its check, keyed by the two firms' X25519 agreement | A hash alone, which can't name the client in an allegement. One key for all members, which every relay that is a member would have |
 | Which accounts | All but those listed as plain | Those that fit a pattern, where a slip sends the name |
 | The gateway | A wrapper of its network. Its state and its messages have only names | Aliases at each place where a message names an account, of which there are dozens |
 | Output | Receipts and rows are given names before they are printed | Replacing text in the output, which would change refs, and break proofs and escaping |
 
 An older account of the same name as a new alias would have been added into one line of a statement. So the mapping is one to one, and such an account reads `plain:NAME`.
 
-**Figures.** To show a side with an account and two clients takes 7.5 µs. 100,000 transfers into 5,000 aliased accounts, through `serve` and the Python program, took 8.8, 10.7 and 8.5 s on ten busy cores. Each had two movements to book, where those of [the service's runs](serve.md) had one, so the aliases' own share is not known. No node's file had a name.
+**Figures.** To show a side with an account and two clients takes 3.9 µs, and took 7.5 µs with our own ciphers. 100,000 transfers into 5,000 aliased accounts, through `serve` and the Python program, took 8.8, 10.7 and 8.5 s on ten busy cores. Each had two movements to book, where those of [the service's runs](serve.md) had one, so the aliases' own share is not known. No node's file had a name.

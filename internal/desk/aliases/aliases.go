@@ -36,10 +36,10 @@ type Settings struct {
 type Names struct {
 	member   uint64
 	public   string
-	accounts accountCipher
+	accounts *nameCipher
 	plain    instruction.Rights
 	// pairs has nil for a counterparty with which clients are named openly.
-	pairs map[uint64]*clientCipher
+	pairs map[uint64]*nameCipher
 }
 
 func exchangeKey(secret [32]byte) *ecdh.PrivateKey {
@@ -54,8 +54,8 @@ func PublicKey(secret [32]byte) string {
 
 // New returns one member's names.
 func New(member uint64, secret [32]byte, settings Settings) (*Names, error) {
-	n := &Names{member, PublicKey(secret), accountCipher{newAES(secret[:], "accounts")},
-		instruction.Rights{Accounts: append(slices.Clip(settings.Plain), instruction.Withdrawals)}, map[uint64]*clientCipher{}}
+	n := &Names{member, PublicKey(secret), newNameCipher(secret[:], "accounts"),
+		instruction.Rights{Accounts: append(slices.Clip(settings.Plain), instruction.Withdrawals)}, map[uint64]*nameCipher{}}
 	for _, pattern := range settings.Plain {
 		if err := instruction.CheckAccountID(strings.TrimSuffix(pattern, "*")); err != nil {
 			return nil, fmt.Errorf("plain: %q is neither an account nor the start of some with *", pattern)
@@ -68,7 +68,7 @@ func New(member uint64, secret [32]byte, settings Settings) (*Names, error) {
 		}
 	}
 	shared, err := own.ECDH(own.PublicKey())
-	n.pairs[member] = newClientCipher(shared)
+	n.pairs[member] = newNameCipher(shared, "clients")
 	return n, err
 }
 
@@ -85,7 +85,7 @@ func (n *Names) addPair(own *ecdh.PrivateKey, number, public string) error {
 		return err
 	}
 	shared, err := own.ECDH(key)
-	n.pairs[member] = newClientCipher(shared)
+	n.pairs[member] = newNameCipher(shared, "clients")
 	return err
 }
 
@@ -117,7 +117,7 @@ func (n *Names) ShowAccount(account instruction.Account) string {
 		return account.ID
 	}
 	id, ending := split(account)
-	switch name, ok := n.accounts.open(id); {
+	switch name, ok := n.accounts.openAccount(id); {
 	case ok && !n.isPlain(name) && !strings.HasPrefix(name, plainSign) && !instruction.IsKeptForPledges(name):
 		return name + ending
 	case !n.isPlain(id) && len(id) <= MaxAccount:
@@ -140,7 +140,7 @@ func (n *Names) ConcealAccount(account instruction.Account) (string, error) {
 	case len(name) > MaxAccount:
 		return "", fmt.Errorf("%q has over %d characters, so it can have no alias: shorten it, or list it as plain", name, MaxAccount)
 	default:
-		return n.accounts.seal(name) + ending, nil
+		return n.accounts.sealAccount(name) + ending, nil
 	}
 	if shown := n.ShowAccount(instruction.Account{Member: n.member, ID: id + ending}); shown != account.ID {
 		return "", fmt.Errorf("write %q as %q", account.ID, shown)
@@ -155,7 +155,7 @@ func (n *Names) ShowClient(counterparty uint64, client string) string {
 	}
 	pair, isListed := n.pairs[counterparty]
 	if pair != nil {
-		if name, ok := pair.open(client); ok && isClientName(name) && !strings.HasPrefix(name, plainSign) {
+		if name, ok := pair.openClient(client); ok && !strings.HasPrefix(name, plainSign) {
 			return name
 		}
 	}
@@ -182,7 +182,7 @@ func (n *Names) concealClient(counterparty uint64, name string) (string, error) 
 	case !isClientName(name):
 		return "", fmt.Errorf("to be concealed, it must be text of at most %d bytes", MaxClient)
 	default:
-		return pair.seal(name), nil
+		return pair.sealClient(name), nil
 	}
 	if shown := n.ShowClient(counterparty, client); shown != name {
 		return "", fmt.Errorf("write %q as %q", name, shown)

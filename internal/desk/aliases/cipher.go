@@ -1,28 +1,27 @@
 package aliases
 
 import (
-	"crypto/aes"
-	"crypto/cipher"
 	"crypto/hkdf"
-	"crypto/hmac"
 	"crypto/sha256"
-	"crypto/subtle"
 	"encoding/base64"
 	"math/big"
 	"strings"
+	"sync"
+
+	"lukechampine.com/adiantum"
+	"lukechampine.com/adiantum/hbsh"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
 
-// Both ciphers are deterministic, since a repeat and the other side of a trade must give the same terms. Both hide a name's
-// length. docs/specification/aliases.md has the bytes.
+// docs/specification/aliases.md has the bytes.
 const (
 	// MaxAccount and MaxClient are the longest names that fit, in bytes.
 	MaxAccount, MaxClient = 24, 39
 
 	accountSign, clientSign = "A.", "C."
-	half, rounds            = MaxAccount / 2, 8
-	hashSize                = 12
+	// tokenSize leaves at least 12 zeros after a client's name, which show that the key was the right one.
+	tokenSize = MaxClient + 12
 )
 
 func derive(secret []byte, purpose string) []byte {
@@ -30,33 +29,37 @@ func derive(secret []byte, purpose string) []byte {
 	return key
 }
 
-func newAES(secret []byte, purpose string) cipher.Block {
-	block, _ := aes.NewCipher(derive(secret, purpose))
-	return block
+// A nameCipher pads a name with zeros, and encrypts it with Adiantum. That needs no room for a nonce or a tag, and shows only
+// which names are equal. It must show that, since a repeat and the other side of a trade must give the same terms.
+type nameCipher struct {
+	ciphers sync.Pool // Each has a buffer.
 }
 
-// An accountCipher is a Feistel network over AES. An identifier has no room for a tag, but few blocks decrypt to printable text.
-type accountCipher struct{ cipher.Block }
-
-func (c accountCipher) round(block *[MaxAccount]byte, number int) {
-	changed, other := block[number%2*half:][:half], block[(number+1)%2*half:][:half]
-	mask := [aes.BlockSize]byte{aes.BlockSize - 1: byte(number)}
-	copy(mask[:], other)
-	c.Encrypt(mask[:], mask[:])
-	subtle.XORBytes(changed, changed, mask[:half])
+func newNameCipher(secret []byte, purpose string) *nameCipher {
+	key := derive(secret, purpose)
+	return &nameCipher{sync.Pool{New: func() any { return adiantum.New(key) }}}
 }
 
-func (c accountCipher) seal(name string) string {
-	var block [MaxAccount]byte
-	copy(block[:], name)
-	for number := range rounds {
-		c.round(&block, number)
-	}
-	digits := new(big.Int).SetBytes(block[:]).Text(62)
+func (c *nameCipher) encrypt(name string, size int) []byte {
+	block, cipher := make([]byte, size), c.ciphers.Get().(*hbsh.HBSH)
+	defer c.ciphers.Put(cipher)
+	copy(block, name)
+	return cipher.Encrypt(block, nil)
+}
+
+func (c *nameCipher) decrypt(block []byte) string {
+	cipher := c.ciphers.Get().(*hbsh.HBSH)
+	defer c.ciphers.Put(cipher)
+	return strings.TrimRight(string(cipher.Decrypt(block, nil)), "\x00")
+}
+
+func (c *nameCipher) sealAccount(name string) string {
+	digits := new(big.Int).SetBytes(c.encrypt(name, MaxAccount)).Text(62)
 	return accountSign + strings.Repeat("0", instruction.MaxAccountIDLength-len(accountSign)-len(digits)) + digits
 }
 
-func (c accountCipher) open(alias string) (name string, ok bool) {
+// openAccount knows another key's alias by its bytes, since few blocks decrypt to printable text.
+func (c *nameCipher) openAccount(alias string) (name string, ok bool) {
 	if !IsAlias(alias) {
 		return "", false
 	}
@@ -64,12 +67,7 @@ func (c accountCipher) open(alias string) (name string, ok bool) {
 	if number.BitLen() > 8*MaxAccount {
 		return "", false
 	}
-	var block [MaxAccount]byte
-	number.FillBytes(block[:])
-	for number := rounds - 1; number >= 0; number-- {
-		c.round(&block, number)
-	}
-	name = strings.TrimRight(string(block[:]), "\x00")
+	name = c.decrypt(number.FillBytes(make([]byte, MaxAccount)))
 	return name, instruction.CheckAccountID(name) == nil
 }
 
@@ -79,51 +77,24 @@ func IsAlias(id string) bool {
 	return len(id) == instruction.MaxAccountIDLength && strings.HasPrefix(id, accountSign) && !strings.ContainsFunc(id[len(accountSign):], isOdd)
 }
 
-// A clientCipher is two firms'. It gives a keyed hash of the name, and then the name encrypted with that hash as its nonce.
-type clientCipher struct {
-	hashKey []byte
-	block   cipher.Block
-}
-
-func newClientCipher(shared []byte) *clientCipher {
-	return &clientCipher{derive(shared, "client hash"), newAES(shared, "client text")}
-}
-
 var clientEncoding = base64.RawURLEncoding.Strict()
 
-func (c *clientCipher) hash(padded []byte) []byte {
-	mac := hmac.New(sha256.New, c.hashKey)
-	mac.Write(padded)
-	return mac.Sum(nil)[:hashSize]
+func (c *nameCipher) sealClient(name string) string {
+	return clientSign + clientEncoding.EncodeToString(c.encrypt(name, tokenSize))
 }
 
-func (c *clientCipher) mask(hash, text []byte) {
-	var nonce [aes.BlockSize]byte
-	copy(nonce[:], hash)
-	cipher.NewCTR(c.block, nonce[:]).XORKeyStream(text, text)
-}
-
-func (c *clientCipher) seal(name string) string {
-	text := make([]byte, MaxClient)
-	copy(text, name)
-	hash := c.hash(text)
-	c.mask(hash, text)
-	return clientSign + clientEncoding.EncodeToString(append(hash, text...))
-}
-
-func (c *clientCipher) open(token string) (name string, ok bool) {
+func (c *nameCipher) openClient(token string) (name string, ok bool) {
 	if !isToken(token) {
 		return "", false
 	}
 	sealed, err := clientEncoding.DecodeString(token[len(clientSign):])
-	if err != nil || len(sealed) != hashSize+MaxClient {
+	if err != nil || len(sealed) != tokenSize {
 		return "", false
 	}
-	hash, text := sealed[:hashSize], sealed[hashSize:]
-	c.mask(hash, text)
-	return strings.TrimRight(string(text), "\x00"), hmac.Equal(hash, c.hash(text))
+	name = c.decrypt(sealed)
+	return name, isClientName(name)
 }
 
 func isToken(text string) bool {
-	return strings.HasPrefix(text, clientSign) && len(text) == len(clientSign)+clientEncoding.EncodedLen(hashSize+MaxClient)
+	return strings.HasPrefix(text, clientSign) && len(text) == len(clientSign)+clientEncoding.EncodedLen(tokenSize)
 }
