@@ -14,6 +14,15 @@ Six of the other eight are covered by a second guard, or change no vote that mat
 
 By its draws, half of the seeds with liars have a gap that can vary, and a tenth have deputies. The others' seeds and `sim attacks` have neither by default. `tidelab sim --short` gives every seed both.
 
+| Run, once each | Result |
+|---|---|
+| 2,100 seeds with `--short`: 600 with liars, 600 with rivals too, 400 with changes, rivals and grey faults, 300 with changes and no liars, and 200 from version 3, of which 102 upgraded | Three failed, as below |
+| `sim attacks` with 100 validators, 250 ms and no clients, 84 seeds | 6.5 s at worst |
+| The simulator's tests of restarts, records and flaws, with 250 ms as the default | They pass |
+| Eight processes of `76608ced` at 250 ms got two new builds, and went to version 4 at 100 transfers a second. One after another was killed meanwhile, and all at once at least twice | No broken promise, and 5.7 s at worst, on a busy machine |
+
+One seed was [bug 1219](bugs/bug-1219-the-naive-ledger-put-a-cycle-off.md), and one was bug 734. In the third, a validator that was 3,000 times slower had lost a handover in a power cut. It had not checked that again after 16 s, so it took a new relay for a stranger, and left it unread for 0.6 s. The judge forbids that. It is not mended, and has no test, since the seed has gone another way.
+
 ## Approved builds
 
 Bugs [1215](bugs/bug-1215-a-barred-builds-verdict-was-signed.md), [1216](bugs/bug-1216-a-silent-relay-was-barred-unawares.md), [1217](bugs/bug-1217-a-restart-ousted-canaries-unawares.md) and [1218](bugs/bug-1218-a-barred-standby-counted-as-ready.md) are mended. Early closing gives a barred build no way round its guard. A relay that loses its disk stays barred once builds are listed, and a canary's trial starts again.

@@ -462,3 +462,28 @@ func TestTheDefaultQuotasLeaveRoomForEveryMember(t *testing.T) {
 		t.Errorf("with the spare room, one member can take %d bytes of every relay's memory", most)
 	}
 }
+
+// Bug 1219. The coupon's cycle is made up 2,250 ms after the last, which is just after the repayment's record time.
+func TestARepaymentsRecordTimePutsNoMissedCycleOff(t *testing.T) {
+	file, holdings, _ := world()
+	file.Parameters = genesis.DefaultParameters()
+	ledger, plain := opened(), naive.New(file, asNaive(holdings), naive.Limits(state.StandardLimits))
+	coupon := instruction.Instruction{
+		Kind: instruction.Coupon, Ref: "coupon", Expiry: 1_010_000, From: instruction.Account{Member: 1, ID: "0"}, ISIN: ledgertest.Bonds[1],
+		Currency: "USD", Quantity: 100, Amount: 1, Schedule: instruction.Schedule{Due: 1_006_000},
+	}
+	repay := coupon
+	repay.Kind, repay.Ref, repay.Subject, repay.Record, repay.Schedule = instruction.Repay, "repay", 0, 1_007_000, instruction.Schedule{}
+	bodies := [][]byte{ledgertest.Body(coupon, nil), ledgertest.Body(repay, nil, 0, 3)}
+	var got []naive.Leaf
+	for _, block := range []Block{{Time: 1_005_131, Bodies: bodies}, {Time: 1_005_131}, {Time: 1_007_469}} {
+		plain, got = plain.After(block.Time, block.Bodies), nil
+		for _, leaf := range ledger.Apply(block).Leaves {
+			got = append(got, naive.Leaf{Body: string(leaf.Body), Outcome: leaf.Outcome, Progress: leaf.Said()})
+		}
+		must.Succeed(t, plain.Compare(got))
+	}
+	if len(got) == 0 || got[0].Progress.Clock != 1_007_381 {
+		t.Errorf("the last block has %v", got)
+	}
+}

@@ -88,8 +88,7 @@ func (n *Ledger) getsLastCall(t *trade, reached int64) bool {
 
 // lastCallsBefore moves the time on to an end. On the way it sees to the due times up to lastDue.
 func (n *Ledger) lastCallsBefore(end, lastDue int64) {
-	for {
-		reached := n.now
+	for reached := n.now; ; {
 		n.now = end
 		for _, t := range n.where(func(t *trade) bool { return n.getsLastCall(t, reached) }) {
 			n.now = min(n.now, n.lapse(t))
@@ -104,21 +103,20 @@ func (n *Ledger) lastCallsBefore(end, lastDue int64) {
 		if isDue {
 			n.now = due
 		}
-		if n.recordUntil(n.now) {
+		switch recorded := n.recordUntil(n.now); {
+		case slices.ContainsFunc(recorded, func(p *payout) bool { return p.Kind == instruction.Coupon }):
+		case len(recorded) > 0: // The clock doesn't stop at a repayment's record time, so that puts no cycle off.
 			continue
-		}
-		if isDue {
+		case isDue:
 			n.settleFunded()
-			continue
-		}
-		if n.now == end {
+		case n.now == end:
 			return
-		}
-		if n.hasStalledBy(n.now) {
+		case n.hasStalledBy(n.now):
 			n.makeUpCycle()
-		} else {
+		default:
 			n.moment(occasion{isCycle: true, isLastCall: true})
 		}
+		reached = n.now
 	}
 }
 

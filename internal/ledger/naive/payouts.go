@@ -28,8 +28,8 @@ func (n *Ledger) copyPayouts() {
 	}
 }
 
-// recordUntil goes to the first record time that has yet to come, if that is no later than an end, and reports whether it has.
-func (n *Ledger) recordUntil(end int64) bool {
+// recordUntil goes to the first record time that has yet to come, if that is no later than an end, and returns its payouts.
+func (n *Ledger) recordUntil(end int64) []*payout {
 	due := slices.DeleteFunc(slices.Clone(n.payouts), func(p *payout) bool { return p.holders != nil || p.Record > end })
 	for _, p := range due {
 		n.now = min(n.now, p.Record)
@@ -39,7 +39,7 @@ func (n *Ledger) recordUntil(end int64) bool {
 		n.recordIfTime(p)
 	}
 	n.raiseClaims(due)
-	return len(due) > 0
+	return due
 }
 
 func (n *Ledger) recordIfTime(p *payout) {
