@@ -665,7 +665,7 @@ var mutants = []mutant{
 	{"a credit wakes no trade", ledger + "/state/positions.go",
 		`)) && quantity > before {`, `)) && quantity > before+1 {`, []string{ledger}},
 	{"netting settles a suspended member's trade", ledger + "/trades/obstacles.go",
-		`case x.isSuspended(t):`, `case false:`, []string{ledger}},
+		`case x.isSuspended(t), freeze`, `case freeze`, []string{ledger}},
 	{"a new key is written into the epoch before", epoch + "/validators.go",
 		`row.Identity = new(*present.Identity)`, `row.Identity = present.Identity`, []string{epoch}},
 	{"any account accepts dust", ledger + "/state/accounts.go",
