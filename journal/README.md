@@ -22,6 +22,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [loosening](loosening.md) | Which commands need a ref, and how a ref stands for one amendment |
 | [recent-blocks](recent-blocks.md) | Each block in the bucket within seconds, and a ledger from the bucket alone |
 | [going-back](going-back.md) | Taking a ledger and its bucket back from blocks that a restart has given up |
+| [backlogs-and-returns](backlogs-and-returns.md) | Large envelopes and appointments in an overload, paced redials, relays behind a cut, and leaves that vote everywhere |
 | [simpler-client](simpler-client.md) | A home relay, one rule for sending again, and departures that follow the blocks |
 | [fewer-batches](fewer-batches.md) | 32 batchers, shared forwarders, a door that bears overload, first proposers that name what they have yet to check, and a ceiling on floods |
 | [pace](pace.md) | Blocks that slow down on busy machines, by what relays say of their idle time |
@@ -901,6 +902,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1088](bugs/bug-1088-releases-had-a-gridlock-netted-again.md) | holds and releases had a gridlock netted again in every cycle | mended |
 | [1115](bugs/bug-1115-part-of-an-envelope-had-no-sending-time.md) | the Go client lost all its links over part of an envelope | mended |
 | [1116](bugs/bug-1116-bans-before-the-first-block.md) | a client that had banned every relay before its first block gave no warning | mended |
+| [1117](bugs/bug-1117-starved-desks-wait.md) | starved desks can get no receipts for 13 s while the chain goes on | **open** |
 | [1185](bugs/bug-1185-every-batcher-censors.md) | rows were late while every batcher censored | mended, but for what 298 to 300 list |
 | [1186](bugs/bug-1186-the-audit-let-an-open-trade-expire.md) | the audit let an open trade end as expired | mended |
 | [1215](bugs/bug-1215-a-barred-builds-verdict-was-signed.md) | a relay signed a barred build's verdict once its ledger node had gone | mended |

@@ -35,4 +35,4 @@ We had tuned on the first three seeds' records, and on none of the last three. I
 - A ledger node takes 14 µs a row, against a target of 10. Executing is on the critical path, at the slowest tenth of the nodes.
 - By `ss`, a machine's validators send 200 to 600 messages a second, and its ledger nodes 60 to 380. The tunnel's own segments are most of the bench's count. A machine with 60 desks exchanges 4,500 messages a second with the relays, and 1,400 with no load at all.
 - With 300 relays, idle links between ledger nodes send up to 150 empty segments a second from each machine. We suspect TCP's keep-alives.
-- On 64 validators and a contended host, the desks twice got almost no receipts for about 13 s while the chain went on. That is untraced, and did not show at full size.
+- On 64 validators and a contended host, the desks twice got almost no receipts for about 13 s while the chain went on. [That is bug 1117](bugs/bug-1117-starved-desks-wait.md).

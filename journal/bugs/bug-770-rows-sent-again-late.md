@@ -8,4 +8,6 @@
 
 **The fix.** A client remembers the last 4,096 heights' blocks that it verified when they were new. Their receipts stay true after their table has retired, so a repeat of one reads no history. Any other asks for a page that ends after its block, with the new `last_height`.
 
+The TypeScript client remembers the blocks of its own last receipts in the same way. It doesn't use `last_height`.
+
 **Test.** `TestARepeatAfterAChangeOfTheTableReadsAtMostItsOwnBlocks`.
