@@ -6,7 +6,7 @@
 
 **How we knew.** Six relays share one core, and 180 clients three others. We counted every message of the clients. At 16,000 rows a second they offered 800 envelopes a second, of 10 to 45 rows, and relays took the smallest first. An envelope has a signature of each counterparty in it, so a row cost a relay 49 µs, of which executing was 8. The roofline, with envelopes of thousands, is about 12.
 
-These are single runs on a crowded Xeon, where one build varies by a third. The best that the old build settles there is about 4,000 a second.
+These are single runs on a crowded Xeon, where one build varies by a third. The old build kept up with 4,000 a second there, and not with 6,000.
 
 | At 16,000 a second; each row adds to the last | Receipts a second, from 10 s on | What was still wrong |
 |---|---|---|
@@ -17,7 +17,12 @@ These are single runs on a crowded Xeon, where one build varies by a third. The 
 | Small envelopes without room are gathered again | 5,400 at 32,000 | Relays said "room" to many at once, and then read and refused 300,000 rows a second |
 | What is at the door counts against room, and an old row holds a gathering for only 4 s | **6,200** | Over 40,000 rows a second are still read and refused |
 
-OVERLOAD
+Then the two builds ran in turn, for 50 s each, while the machine grew quieter.
+
+| Offered a second, in the order of the runs | 16,000 | 6,000 | 16,000 | 32,000 | 16,000 |
+|---|---|---|---|---|---|
+| `2adf9fcb` | 2,435 | 3,292 | 3,841 | 4,631 | 5,259 |
+| `87d24451` | 6,771 | 5,831 | 8,316 | 9,626 | 9,943 |
 
 A backlog now settles faster than a load that the network can bear, since its envelopes are larger. The first 15 s are still slow: relays take small envelopes until their express lanes are full.
 
