@@ -915,6 +915,9 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1201](bugs/bug-1201-serve-signed-made-up-hashes.md) | serve signed a lock with made-up hashes | mended |
 | [1202](bugs/bug-1202-the-forecast-left-out-a-locks-claims.md) | the forecast left out a lock's claims | mended |
 | [1203](bugs/bug-1203-a-lock-waited-for-cash-from-both.md) | a locked trade was listed as waiting for "cash from both" | mended |
+| [1230](bugs/bug-1230-another-members-aliases-sent-names.md) | with another member's aliases, names were sent openly | mended |
+| [1231](bugs/bug-1231-aliases-did-not-move-to-a-successor.md) | accounts with aliases did not move to a successor | mended |
+| [1232](bugs/bug-1232-set-relays-hid-the-observers.md) | `set-relays` said that only relays would read, beside observers | mended |
 
 | What no design can mend | |
 |---|---|

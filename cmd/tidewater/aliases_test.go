@@ -144,3 +144,38 @@ func TestAnAgentPaysForATradeFromAnAccountWithAnAlias(t *testing.T) {
 		t.Error(rows)
 	}
 }
+
+func TestAnotherMembersAliasesLetNoNameOut(t *testing.T) {
+	_, expect := openDesk(t)
+	expect("keygen aliases --plain --member 11 --out aliases.key", "", "")
+	clitest.WriteText(t, ".", "aliases.toml", "key = 'aliases.key'\n")
+	clitest.WriteText(t, ".", "day.csv", "ref,kind,to_member,to_account\nF,OPEN,1,HUSHED\n")
+	user := expect("keygen user --plain --member 1 --out anna.key", "", "")
+	for _, line := range []string{"open --ref O --account 1/HUSHED", "submit day.csv", "user add --ref U --name anna --role read --accounts HUSHED --public-key " + user,
+		"receive --ref R --no-wait --free --from 2/0 --to 1/0 --to-client HUSHED" + bonds + "5"} {
+		expect(line+" --key 1.key", "", "the aliases are member 11's")
+	}
+}
+
+// Member 77 defaults, and 0 succeeds it. Both have aliases.
+func TestAccountsWithAliasesMoveToASuccessor(t *testing.T) {
+	_, expect := openSupervisedDesk(t, 2000)
+	writeMemberKey(t, 77)
+	for _, member := range []string{"77", "0"} {
+		expect(fmt.Sprintf("keygen aliases --plain --member %s --out %[1]s.aliases", member), "", "")
+		clitest.WriteText(t, ".", member+".toml", "key = '"+member+".aliases'\nplain = ['0']\n")
+	}
+	const custodian, together, clients = " --key 77.key --aliases 77.toml", " --key 9.key" + operators, " --successor 0 --accounts 77/"
+	expect("open --ref O --account 77/CLIENT-A"+custodian, "outcome settled", "")
+	expect("transfer --ref T --from 77/0 --to 77/CLIENT-A"+custodian+bonds+"100", "outcome settled", "")
+	alias := strings.Fields(expect("alias 77/CLIENT-A --aliases 77.toml", "", ""))[1][len("77/"):]
+	expect("suspend --ref S --member 77"+operators, "outcome settled", "")
+
+	// The supervisor has been given the defaulter's key to its aliases.
+	expect("move-accounts --ref M1 --aliases 77.toml"+clients+"CLIENT-*"+together, "", "fits no alias")
+	expect("move-accounts --ref M2 --aliases 77.toml"+clients+"A.*"+together, "from_account A.* ", "")
+	expect("take-over-list --key 9.key --refs TO-"+clients+"CLIENT-*", "", "77/A.*")
+	clitest.WriteText(t, ".", "clients.csv", expect("take-over-list --key 9.key --refs TO-"+clients+"A.*", "TAKE_OVER", ""))
+	expect("submit clients.csv --key 0.key --aliases 0.toml", "1 settled", "")
+	expect("holders --key 9.key"+theBond, "0,"+alias+",100", "")
+}

@@ -11,6 +11,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/cli"
+	"github.com/tidewater-clearing/tidewater/internal/desk/aliases"
 )
 
 const supervisorsHelp = `
@@ -142,17 +143,25 @@ it to "tidewater submit". What is pledged or locked stays, so make another file 
 func (l *takeOverList) write(output io.Writer, positions []client.Position) error {
 	from, to := fmt.Sprint(l.accounts.Member), fmt.Sprint(l.successor)
 	rows := [][]string{{"ref", "kind", "sender", "from_member", "from_account", "to_member", "to_account", "isin", "quantity", "currency", "amount"}}
+	hasAliases := false
 	for _, p := range positions {
+		name := l.prefix + p.Account
+		if aliases.IsAlias(p.Account) { // It meets no other, and has no room for a prefix.
+			name, hasAliases = p.Account, true
+		}
 		if !instruction.AccountFits(l.accounts.ID, p.Account) || instruction.IsKeptForPledges(p.Account) {
 			continue
-		} else if err := instruction.CheckAccountID(l.prefix + p.Account); err != nil {
+		} else if err := instruction.CheckAccountID(name); err != nil {
 			return fmt.Errorf("--prefix: with it, %q: %w", p.Account, err)
 		}
 		legs := []string{p.Asset, instruction.FormatAmount(p.Asset, p.Quantity), "", ""}
 		if instruction.IsCurrency(p.Asset) {
 			legs = []string{"", "", legs[0], legs[1]}
 		}
-		rows = append(rows, append([]string{fmt.Sprintf("%s%08d", l.refs, len(rows)), instruction.TakeOver.String(), to, from, p.Account, to, l.prefix + p.Account}, legs...))
+		rows = append(rows, append([]string{fmt.Sprintf("%s%08d", l.refs, len(rows)), instruction.TakeOver.String(), to, from, p.Account, to, name}, legs...))
+	}
+	if len(rows) == 1 && hasAliases {
+		return fmt.Errorf("--accounts: none that fits holds anything. Others have aliases, which only %s/A.* or the alias itself fits", from)
 	}
 	return csv.NewWriter(output).WriteAll(rows)
 }

@@ -49,7 +49,9 @@ func TestOnlyApprovedValidatorsEverHoldAnInstruction(t *testing.T) {
 	succeed("governance --wait")
 	plant("PLANTED-2", "0 1 2 3")
 	clitest.Self.Fail(t, dir, "set-relays --key members/1.key --ref G-3 0 1 2 4", "61 of 106")
-	succeed("set-relays --key members/1.key --ref G-4 5 1 2 3")
+	if shown := succeed("set-relays --key members/1.key --ref G-4 5 1 2 3"); !strings.Contains(shown, "observers=false") {
+		t.Errorf("a devnet allows observers, and the operator is told only:\n%s", shown)
+	}
 	if shown := strings.Join(strings.Fields(succeed("governance --wait")), " "); !strings.Contains(shown, "approved relays 1 2 3 5") {
 		t.Error(shown)
 	}

@@ -190,7 +190,7 @@ func (n *Names) concealClient(counterparty uint64, name string) (string, error) 
 	return client, nil
 }
 
-// concealPattern takes one of a user's accounts. Aliases have no common start but their sign.
+// concealPattern takes one of a user's accounts, or those that are to move to a successor. Aliases have no common start but their sign.
 func (n *Names) concealPattern(pattern string) (string, error) {
 	start, isOpen := strings.CutSuffix(pattern, "*")
 	switch {

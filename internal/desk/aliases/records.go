@@ -2,6 +2,7 @@ package aliases
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -21,6 +22,10 @@ func (n *Names) Conceal(in *instruction.Instruction) (fault error) {
 	if n == nil {
 		return nil
 	}
+	isSenders := func(account instruction.Account) bool { return account.ID != "" && account.Member == in.Sender() }
+	if in.Sender() != n.member && (isSenders(in.From) || isSenders(in.To) || in.Rights != nil && !in.Rights.HasAllAccounts()) {
+		return &instruction.FieldError{Field: "sender", Problem: fmt.Sprintf("the aliases are member %d's, so member %d's names would be sent openly", n.member, in.Sender())}
+	}
 	keep := func(field string) func(string, error) string {
 		return func(text string, err error) string {
 			if err != nil && fault == nil {
@@ -28,6 +33,10 @@ func (n *Names) Conceal(in *instruction.Instruction) (fault error) {
 			}
 			return text
 		}
+	}
+	if in.Kind == instruction.MoveAccounts && in.From.Member == n.member {
+		in.From.ID = keep("accounts")(n.concealPattern(in.From.ID))
+		return fault
 	}
 	in.From.ID, in.To.ID = keep("from_account")(n.ConcealAccount(in.From)), keep("to_account")(n.ConcealAccount(in.To))
 	if other, isParty := n.counterparty(in); isParty {
@@ -61,7 +70,7 @@ func (n *Names) Rights(member uint64, rights *instruction.Rights) *instruction.R
 
 // Instruction returns a copy with the desk's names. Its signatures are not of those.
 func (n *Names) Instruction(in instruction.Instruction) instruction.Instruction {
-	if n == nil {
+	if n == nil || in.Kind == instruction.MoveAccounts && strings.HasSuffix(in.From.ID, "*") {
 		return in
 	}
 	in.From.ID, in.To.ID = n.ShowAccount(in.From), n.ShowAccount(in.To)

@@ -62,6 +62,9 @@ func (s *SetRelays) describe(base *Epoch, say func(string, ...any)) {
 		return
 	}
 	say("let only these %d validators be relays, and read every instruction", len(s.Approved))
+	if base.Parameters.Observers {
+		say("still let ANY member read every instruction by an observer, until an upgrade sets observers=false")
+	}
 	for _, validator := range s.Approved {
 		if slices.Contains(base.ApprovedRelays, validator) {
 			say("keep the approval of %s, which it has in epoch %d", named(base, int(validator)), base.Number)
