@@ -60,7 +60,7 @@ On the peak day, more room in a small index by ref halved what that costs, from 
 
 ## What is left
 
-- **Memory misses its aim by 280 MB.** A trade of the deep book has a record of 175 bytes, 120 in sums, 150 in five B-trees and 50 in indexes. Fuller nodes would save 25, and one tree for alarms and last moments 17. The rest needs fewer indexes, and so other rules.
+- **Memory misses its aim by 280 MB,** and was 1,697 MB at `995e35bf`. A trade of the deep book has a record of 175 bytes, 120 in sums, 150 in five B-trees and 50 in indexes. Fuller nodes would save 25, and one tree for alarms and last moments 17. The rest needs fewer indexes, and so other rules.
 - **Two sides still take three times a cosigned DvP.** The profile is flat. Beside two instructions there are the first side's record, its leaf and its three indexes.
 - **Checkpoints are no cheaper.** At the peak they and upkeep take 1.8 µs a row: hashing members' lists 0.35, sorting and writing the changed positions 0.3, the sweep 0.25, files 0.2, and the day's books 0.2.
   To hash less needs a tree for each member's list, which is a new proof.

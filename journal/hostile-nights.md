@@ -16,7 +16,7 @@ This follows [a-night-without-pauses.md](a-night-without-pauses.md) and [one-run
 
 A funded trade that falls due with a hostile night [now overtakes too](bugs/bug-1087-a-funded-trade-waited-for-a-nights-judging.md). We first let that happen at every due time. Small backlogs then vanished from five scripts that need one, and it gains nothing there, so it takes 4,096 trades.
 
-In `BenchmarkWorstBlock`, ten members' longest block took 0.3 to 0.8 s, but 1.5 s for searches of links, and up to 5 s for [bug 712](bugs/bug-712-a-nights-first-block.md). We did not play the mixed gridlock again.
+In `BenchmarkWorstBlock`, ten members' longest block took 0.3 to 0.8 s, but 1.5 s for searches of links, and up to 5 s for [bug 712](bugs/bug-712-a-nights-first-block.md). One member's mixed gridlock took 0.9 s at most, but kept the clock behind for 1,236 s of 2 s blocks, in which the budget stays at a quarter. We did not play ten members'.
 
 ## A stranger's circle: designed, and not built
 
@@ -39,6 +39,10 @@ It would still leave every contested trade behind the gridlock.
 |---|---|---|
 | `2adf9fcb` | 12.1 s | 7.3 s |
 | `e018375b`, which also has [huge pages](cheaper-rows.md) | 10.1 s | 5.0 s |
+| `repo-night` at `995e35bf`, on a machine that waited 262 s for its host | 12.0 s | 7.0 s |
+| Two million trades, at those two | 45 to 50 s, and 50 s | |
+
+The first three had no late row and no wrong ending. The last two figures are from the bench's progress lines: we stopped both runs before their audits, so their endings are not checked. Their pairs took 1.7 to 2 s, and the three relays that returned 15 s into the night did not vote until it was nearly over.
 
 **The roofline.** The ledger alone takes 2.3 s for this night on that machine when it is idle. But in the first run all cores were full for 8 s. A node spent 10 s of processor time: 5.2 in the ledger, 1.1 on checkpoints, 0.8 on the tree of outcomes, 0.7 in the API and 0.6 on storing.
 Nothing follows the first pair for 2 s, and each later pair leaves the clock idle for 0.45 s. So with seven pairs, even a ledger that cost nothing would take over 5 s.

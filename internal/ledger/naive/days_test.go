@@ -33,7 +33,7 @@ var budgets = []int{1, 3_000, 20_000, 100_000, 1_000_000}
 
 // seeds returns those that the flags ask for, and those of days that once failed.
 func seeds() []uint64 {
-	all := []uint64{175, 291, 354, 410, 555, 579, 988, 1004, 1098, 1340, 1459, 1651, 1904, 1919, 2462, 3392, 3727, 6485, 200200, 5000012}
+	all := []uint64{175, 291, 354, 410, 555, 579, 988, 1004, 1098, 1340, 1459, 1651, 1904, 1919, 2462, 3392, 3727, 6485, 200200, 5000012, 5300217}
 	for day := range *days {
 		all = append(all, *firstDay+day)
 	}

@@ -46,11 +46,15 @@ func (x *Run) Overtake(h Hazards) {
 	}
 	noted := parent
 	for _, t := range x.warmed(&funded, x.resolveTrade, x.reachTrade) {
-		if x.Now = t.due; noted != t.due { // The clock must have judged the others of this time before it sees what this one moves.
-			noted = t.due
+		isFirst := noted != t.due
+		if x.Now = t.due; isFirst { // The clock must have judged the others of this time before it sees what this one moves.
 			x.Note(state.Event{Kind: state.BlockBegins, Value: t.due})
 		}
-		x.settleFunded(t)
+		if x.settleFunded(t) || x.Protocol < 4 {
+			noted = t.due
+		} else if isFirst { // The backlog may end or hold it, and the clock must then not stop at its time.
+			x.Retract()
+		}
 	}
 	x.Now = x.Time
 }
