@@ -112,8 +112,11 @@ func (c *contest) drawReturning() {
 func (c *contest) holdUp(from, to *process, arrived message) bool {
 	decoded, _ := overlay.Decode(arrived.payload)
 	votes, isVotes := decoded.(*overlay.Votes)
-	if !isVotes || !from.relay || votes.Statement.Kind != chain.Ratify || votes.Statement.Height != c.height {
+	if !isVotes || !from.relay || votes.Statement.Kind != chain.Ratify {
 		return true
+	}
+	if votes.Statement.Height != c.height { // Early votes for its closing block would end the height too.
+		return votes.Statement.Height != c.height+1 || votes.Statement.Iteration > 0 || !c.network.IsPaced()
 	}
 	c.held = append(c.held, heldVotes{votes.Statement, from.index, to, arrived})
 	return false
