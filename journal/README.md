@@ -901,6 +901,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1087](bugs/bug-1087-a-funded-trade-waited-for-a-nights-judging.md) | a funded trade waited until a hostile night had been judged | mended |
 | [1088](bugs/bug-1088-releases-had-a-gridlock-netted-again.md) | holds and releases had a gridlock netted again in every cycle | mended |
 | [1089](bugs/bug-1089-a-due-time-that-never-came.md) | a trade that failed to overtake made the clock stop at its due time | mended |
+| [1100](bugs/bug-1100-a-greeting-earned-a-ban.md) | an honest leaf was banned for its greeting | mended |
 | [1115](bugs/bug-1115-part-of-an-envelope-had-no-sending-time.md) | the Go client lost all its links over part of an envelope | mended |
 | [1116](bugs/bug-1116-bans-before-the-first-block.md) | a client that had banned every relay before its first block gave no warning | mended |
 | [1117](bugs/bug-1117-starved-desks-wait.md) | starved desks can get no receipts for 13 s while the chain goes on | **open** |

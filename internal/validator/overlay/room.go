@@ -20,8 +20,8 @@ var (
 	leafQuota  = quota.Quota{AtOnce: 384, PerHeight: 8, PerTimeout: 12}
 	// strangerQuota is for a leaf that has no right to be served here. An honest one soon goes elsewhere, but it may bring a quarter of a megabyte of handovers.
 	strangerQuota = quota.Quota{AtOnce: 96, PerTimeout: 0.3}
-	// strayQuota is for a stranger's votes, which count for nothing. An honest one sends a few before it has been turned away.
-	strayQuota = quota.Quota{AtOnce: 12, PerTimeout: 0.3}
+	// strayQuota is for a stranger's votes, which count for nothing. An honest one greets with up to 32 in a stall, and is then turned away.
+	strayQuota = quota.Quota{AtOnce: 36, PerTimeout: 0.3}
 )
 
 // Charge counts a message of so many bytes that Receive has just taken, and returns how long its sender's link should go unread.
