@@ -35,3 +35,8 @@ Random days against `naive` at five budgets failed on one day in 200. A `CANCEL`
 
 - Lock instructions count as rare kinds in a block's load, about 5.5 KB a trade. Load goes by the first byte and no version, and builds of version 3 must measure a block alike.
 - After a repayment, rounding can leave under a minor unit for each lock in the vault.
+- The audit replays a bench's workload, which has no locks, so it has no rules for them.
+
+## Figures
+
+`BenchmarkOutsidePayments`, one run on ten cores that other work shared: 60,000 trades at 1,000 a second, with 2 s blocks and a drop of 30% on each network. The median was 6.7 s, the p99 8.5 s and the worst 8.8 s.

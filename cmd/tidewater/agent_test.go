@@ -153,7 +153,18 @@ func (s *outsideSale) instruct(ctx context.Context, n int, side *instruction.Ins
 	started, other := make(chan struct{}), *side
 	start := sync.OnceFunc(func() { close(started) })
 	other.Kind, other.Schedule.GiveUp = instruction.ReceiveFree, time.Now().Add(time.Hour).UnixMilli()
-	must.Succeed(s.T, s.bonds.SubmitForFirst(ctx, &other, func(*receipt.Receipt, error) {}, client.SignWith(s.bonds.signer(4))))
+	isRefused := make(chan bool, 1)
+	must.Succeed(s.T, s.bonds.SubmitForFirst(ctx, &other, func(r *receipt.Receipt, err error) {
+		isRefused <- err == nil && r.Outcome == instruction.MemberSuspended
+	}, client.SignWith(s.bonds.signer(4))))
+	ended.Go(func() {
+		if <-isRefused { // If the suspension fell between the two sides, the seller's would stay unmatched.
+			cancel := instruction.Instruction{Kind: instruction.Cancel, Ref: side.Ref + "-C", By: 2, Target: side.Ref}
+			if _, err := s.bonds.Transfer(ctx, &cancel, s.bonds.signer(2)); err != nil {
+				s.Error(err)
+			}
+		}
+	})
 	ended.Add(1)
 	must.Succeed(s.T, s.bonds.Submit(ctx, side, func(ending *receipt.Ending, err error) {
 		s.mutex.Lock()

@@ -1,0 +1,7 @@
+# Bug 1204: the test of locks awaited a side that could never match
+
+**Found by** a model-run `TestTheBuyerGetsLockedBondsIfAndOnlyIfItHasPaid -every-order`, and then in two of six runs of the orders that begin with the suspension. The usual run has such an order too.
+
+**Cause.** The test's own. If the suspension falls between a trade's two sides, the buyer's is refused and the seller's rightly stays unmatched. The test waited five minutes for it to end. Nothing had been locked or paid.
+
+**Fix.** The seller cancels a side whose other has been refused. Every trade must still end, and be settled if and only if it was paid.
