@@ -5,3 +5,5 @@
 **Cause.** The test's own. If the suspension falls between a trade's two sides, the buyer's is refused and the seller's rightly stays unmatched. The test waited five minutes for it to end. Nothing had been locked or paid.
 
 **Fix.** The seller cancels a side whose other has been refused. Every trade must still end, and be settled if and only if it was paid.
+
+**Left.** The test also wants one delivery for each order. With only those that begin with the suspension, the second network's connector got 5 or 6 of 9 in each of three runs, probably since the suspension came before the payment started. The usual run gives that connector another order.
