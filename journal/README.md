@@ -921,6 +921,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1231](bugs/bug-1231-aliases-did-not-move-to-a-successor.md) | accounts with aliases did not move to a successor | mended |
 | [1232](bugs/bug-1232-set-relays-hid-the-observers.md) | `set-relays` said that only relays would read, beside observers | mended |
 | [1204](bugs/bug-1204-a-test-awaited-an-unmatched-side.md) | the test of locks awaited a side that could never match | mended |
+| [1233](bugs/bug-1233-a-gateway-lost-its-trades-to-new-aliases.md) | a gateway took new settings of aliases under its open trades | mended |
 
 | What no design can mend | |
 |---|---|

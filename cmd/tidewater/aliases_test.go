@@ -106,8 +106,18 @@ func TestNoNodeHoldsAClientsNameAndBothDesksSeeTheirs(t *testing.T) {
 		return nil
 	})
 
+	// WRONG is still open. It doesn't depend on a further plain account, but on its own and on member 1's key.
+	settings := string(must.Get(os.ReadFile(dir + "/2.toml")))
+	clitest.WriteText(t, dir, "2.toml", strings.Replace(settings, "['1']", "['1', 'OWN']", 1))
+	birch.killAndRestart()
+	birch.askForHoldings()
+	birch.expect("semt.002", "ADHO")
 	birch.gateway.Process.Kill()
 	birch.gateway.Wait()
+	for _, change := range [][2]string{{"['1']", "['1', 'HUSHED-*']"}, {public[0], "plain"}, {"\n1 = ", "\n3 = "}} {
+		clitest.WriteText(t, dir, "2.toml", strings.Replace(settings, change[0], change[1], 1))
+		clitest.Self.Fail(t, dir, "iso20022 gateway birch"+flags(2), `"WRONG" is open`)
+	}
 	clitest.Self.Fail(t, dir, "iso20022 gateway birch --genesis devnet/genesis.json --key devnet/members/2.key", "other aliases")
 }
 

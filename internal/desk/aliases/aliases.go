@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"crypto/ecdh"
 	"encoding/hex"
+	"encoding/json"
 	"fmt"
 	"slices"
 	"strconv"
@@ -25,7 +26,7 @@ const plainSign = "plain:"
 // Settings say what is concealed. They hold no secret.
 type Settings struct {
 	// Key is the path of the key's file.
-	Key string `toml:"key"`
+	Key string `toml:"key" json:"-"`
 	// Plain are the member's accounts that keep their names. Each is an identifier, or the start of some and *.
 	Plain []string `toml:"plain"`
 	// Counterparties has, by member, the public half of its key, or "plain" to name clients openly.
@@ -35,6 +36,8 @@ type Settings struct {
 // Names is safe for concurrent use. A nil one changes nothing.
 type Names struct {
 	member   uint64
+	secret   [32]byte
+	settings Settings
 	public   string
 	accounts *nameCipher
 	plain    instruction.Rights
@@ -54,7 +57,7 @@ func PublicKey(secret [32]byte) string {
 
 // New returns one member's names.
 func New(member uint64, secret [32]byte, settings Settings) (*Names, error) {
-	n := &Names{member, PublicKey(secret), newNameCipher(secret[:], "accounts"),
+	n := &Names{member, secret, settings, PublicKey(secret), newNameCipher(secret[:], "accounts"),
 		instruction.Rights{Accounts: append(slices.Clip(settings.Plain), instruction.Withdrawals)}, map[uint64]*nameCipher{}}
 	for _, pattern := range settings.Plain {
 		if err := instruction.CheckAccountID(strings.TrimSuffix(pattern, "*")); err != nil {
@@ -98,6 +101,24 @@ func (n *Names) Fingerprint() string {
 		return ""
 	}
 	return n.public
+}
+
+// Rules returns the settings as a text for Under. It is empty without a key.
+func (n *Names) Rules() string {
+	if n == nil {
+		return ""
+	}
+	text, _ := json.Marshal(n.settings) // Can't fail for strings.
+	return string(text)
+}
+
+// Under returns the names that the same key gives under other Rules.
+func (n *Names) Under(rules string) (*Names, error) {
+	var settings Settings
+	if err := json.Unmarshal([]byte(rules), &settings); err != nil {
+		return nil, err
+	}
+	return New(n.member, n.secret, settings)
 }
 
 // isPlain reports whether an identifier is the same at the desk and on the ledger.

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/client"
@@ -71,4 +72,30 @@ func (c concealing) ReadOpenTrades(ctx context.Context, signer instruction.Signe
 		}
 		return each(page)
 	})
+}
+
+// adoptAliases refuses settings under which an open instruction would have other terms. The gateway would take its receipts
+// for those of another use of its ref, and could reject a message whose trade then settles.
+func (g *Gateway) adoptAliases() error {
+	rules, earlier := g.Aliases.Rules(), g.Progress.AliasRules
+	if g.Progress.AliasRules = rules; earlier == rules || earlier == "" {
+		return nil
+	}
+	before, err := g.Aliases.Under(earlier)
+	if err != nil {
+		return err
+	}
+	check := func(name string, e *entry) {
+		was, is := *e.instruction(), *e.instruction()
+		if before.Conceal(&was) == nil && (g.Aliases.Conceal(&is) != nil || !was.SameTerms(&is)) {
+			err = fmt.Errorf("%q is open, and the aliases' new settings would change its terms: use a new directory with --replay-from, or until it has ended keep %s", name, earlier)
+		}
+	}
+	for name, e := range g.Entries.rows {
+		check(name, e)
+	}
+	for name, packed := range g.Resting.rows {
+		check(name, unpack(*packed))
+	}
+	return err
 }

@@ -214,6 +214,9 @@ func (g *Gateway) recover() (err error) {
 	if g.ReplayFrom != 0 && g.ReplayFrom != g.Progress.ReplayedFrom {
 		return fmt.Errorf("%s has its state, and so has missed nothing: to replay from %v all the same, use a new directory", g.Directory, g.ReplayFrom)
 	}
+	if err := g.adoptAliases(); err != nil {
+		return err
+	}
 	if err := g.journal.save(g.state); err != nil {
 		return err
 	}

@@ -57,8 +57,8 @@ type progress struct {
 	Format int
 	// Owner keeps a directory from being used for another member or chain.
 	Owner string
-	// Aliases is the fingerprint of the key that the names in the state go by, if any.
-	Aliases string
+	// Aliases is the fingerprint of the key that the names in the state go by, if any, and AliasRules are its settings.
+	Aliases, AliasRules string
 	// ID is random, and keeps this gateway's own refs and ids apart from any other's.
 	ID string
 	// File is the journal that this was saved in, by which a copy is told from it.
