@@ -95,6 +95,7 @@ func TestANightsFirstTransferDoesNotAddUpTheNight(t *testing.T) {
 }
 
 // The same after a restart, just before the night or in it. What has been added up as the trades were loaded must be right too.
+// Both nights are so large that the clock is still judging them, which allocates too.
 func TestTheFirstTransferAfterARestartDoesNotAddUpTheNight(t *testing.T) {
 	allocatedBeside := func(trades int, restart string) uint64 {
 		s := newScript(t, math.MaxInt)
@@ -116,7 +117,7 @@ func TestTheFirstTransferAfterARestartDoesNotAddUpTheNight(t *testing.T) {
 		return after.TotalAlloc - before.TotalAlloc
 	}
 	for _, restart := range []string{"9s", "10s"} {
-		if small, large := allocatedBeside(1000, restart), allocatedBeside(20_000, restart); large > small+32<<10 {
+		if small, large := allocatedBeside(6000, restart), allocatedBeside(24_000, restart); large > small+32<<10 {
 			t.Errorf("after a restart at %s it allocates %d bytes in a large night, and %d in a small one", restart, large, small)
 		}
 	}
