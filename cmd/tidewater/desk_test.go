@@ -158,7 +158,7 @@ func TestSupplyAndStatements(t *testing.T) {
 	at := issued.Height
 	expect("statement --key 2.key", ",0,GB0002634946,-4,REDEEM,C,3,", "")
 	expect("statement --key 2.key", ",0,USD,0.70,,,,,,", "")
-	expect("statement --key 2.key --from-height "+at+" --to-height "+at, "1000000009,,,,,,,,,,,,,,,,,,,, movement,"+at+`,0,GB0002634946,9,ISSUE,"""=B""",3,`, "")
+	expect("statement --key 2.key --from-height "+at+" --to-height "+at, "1000000009,,,,,,,,,,,,,,,,,,,,, movement,"+at+`,0,GB0002634946,9,ISSUE,"""=B""",3,`, "")
 	expect("statement --key 2.key --json --to-height "+at, `"closing": [ { "account": "0", "asset": "GB0002634946", "quantity": "9" }`, "")
 	expect("statement --key 2.key --to-height 999999", "", "not final yet")
 }
