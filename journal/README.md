@@ -922,6 +922,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1232](bugs/bug-1232-set-relays-hid-the-observers.md) | `set-relays` said that only relays would read, beside observers | mended |
 | [1204](bugs/bug-1204-a-test-awaited-an-unmatched-side.md) | the test of locks awaited a side that could never match | mended |
 | [1233](bugs/bug-1233-a-gateway-lost-its-trades-to-new-aliases.md) | a gateway took new settings of aliases under its open trades | mended |
+| [1245](bugs/bug-1245-an-honest-leaf-was-banned-in-a-stall.md) | a relay banned an honest leaf in a stall | mended |
 
 | What no design can mend | |
 |---|---|

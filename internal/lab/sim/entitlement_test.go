@@ -79,6 +79,25 @@ func TestARelayServesOnlyAFewOfTheLeavesThatVoteEverywhere(t *testing.T) {
 	}
 }
 
+// Each leaf greets the three relays that are left again and again, with its votes, and they have room for only four guests.
+func TestNoRelayBansALeafThatLooksForUplinksInAStall(t *testing.T) {
+	w := unstarted(t, withRelays(manyRelays), amongManyRelays(slices.Repeat([]uint64{100}, 60)...)...)
+	w.warmUp()
+	var first, second stake.Set
+	for relay := range stake.Index(manyRelays - 3) {
+		if relay < 24 {
+			first.Add(relay)
+		} else {
+			second.Add(relay)
+		}
+	}
+	w.drop(first, false)
+	w.run(40 * time.Second)
+	w.drop(second, true)
+	w.run(70 * time.Second)
+	must.Succeed(t, w.failure)
+}
+
 func TestAQuorumGetsTheVoteOfALeafWhoseRelaysAreAllDown(t *testing.T) {
 	w := unstarted(t, withRelays(manyRelays), amongManyRelays(100, 500)...)
 	w.warmUp()

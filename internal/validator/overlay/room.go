@@ -54,10 +54,14 @@ type room struct {
 
 // ignore takes a message from a leaf that is not served. A stranger that keeps voting here is banned. To leave its link unread
 // would not do: the kernel still takes a minute's worth of votes, and 400 faulty leaves can send each relay 2,000 a second.
-// A vote under other tables doesn't count, since one of the two may not know who the relays are.
+// A vote under other tables doesn't count, since one of the two may not know who the relays are. Nor does an old one, or
+// any while the height is overdue: an honest leaf that is stuck brings the same votes to every relay that it tries.
 func (r *room) ignore(leaf stake.Index, message Message) {
 	votes, areVotes := message.(*Votes)
-	if areVotes && r.core.IsValidator(leaf) && votes.Statement.Electorate == r.network().Electorate && r.strays.Charge(leaf, 0, strayQuota, r.moment()) > 0 && !r.mayInsist(leaf) {
+	if !areVotes || r.resends.count > 0 || !r.isTimely(votes.Statement) {
+		return
+	}
+	if r.core.IsValidator(leaf) && votes.Statement.Electorate == r.network().Electorate && r.strays.Charge(leaf, 0, strayQuota, r.moment()) > 0 && !r.mayInsist(leaf) {
 		r.ban(leaf, "it keeps voting at a relay that does not serve it")
 	}
 }
