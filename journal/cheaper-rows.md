@@ -43,7 +43,7 @@ On a crowded Xeon the same build varied by a quarter from minute to minute. So t
 ## Returns
 
 - **A relay that has been away for 12 s no longer replays a peak's stored blocks as it opens.** It skipped to a peer's checkpoint just afterwards, so that was waste, beside its neighbours' live blocks. Loading alone takes 0.7 s of a core, and opening took 1.2 to 3.5 s at full size. We have no pair of runs for this alone. It led to [bug 1070](bugs/bug-1070-put-off-blocks-hid-a-fork.md).
-  The simulator's blocks are too small to be put off. With the limit at zero and no absence needed, and its judge counting such blocks as kept, 230 seeds broke no promise. A quick restart still comes up where it stopped.
+  The simulator's blocks are too small to be put off. With the limit at zero and no absence needed, and its judge counting such blocks as kept, 230 seeds broke no promise. Nor did 600 more in a model-run review, which added `TestABlackStartLosesNothingThoughEveryRelayPutsItsBlocksOff`. A quick restart still comes up where it stopped.
 - **A node that has only fallen behind keeps its priority.** With 400 ms blocks, logs showed a live node entering catching up again and again, for up to 5 s each time, where its jobs had the background's. The gain is argued.
 - The origin's checkpoint is cut with the first block, and not eight heights later. We could measure no gain.
 

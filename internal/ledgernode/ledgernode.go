@@ -122,6 +122,8 @@ type Config struct {
 	Mistakes replica.Mistakes
 	// ExtraPieces is as in catchup.Config.
 	ExtraPieces int
+	// MostReplayed is as in replica.Config.
+	MostReplayed int
 }
 
 // A Node is a ledger node. Its methods must be called one at a time, as must its jobs' Done,
@@ -216,7 +218,7 @@ func (n *Node) openLedger(replayAll bool, now time.Time) (err error) {
 	settings := replica.Config{
 		Beside: c.Beside, WhileLoading: c.WhileLoading,
 		Store: n.store, Network: n.network, Versions: c.Versions, Seed: n.seedFor("replica"),
-		Limits: c.Limits, NewVerifier: c.NewVerifier, Mistakes: c.Mistakes, ReplayAll: replayAll, Now: now,
+		Limits: c.Limits, NewVerifier: c.NewVerifier, Mistakes: c.Mistakes, ReplayAll: replayAll, Now: now, MostReplayed: c.MostReplayed,
 	}
 	switch opening, err := c.Files.OpenToRead(c.Opening); {
 	case err == nil:

@@ -191,7 +191,7 @@ func (p *process) openLedger(notices []messages.Notice) {
 	w, around, reports := p.world, p.surroundings(), new(socket[messages.Report])
 	config := ledgernode.Config{
 		History: p.history, Table: notices[0].(messages.Table), Versions: p.versions(), Seed: w.drawSeed(),
-		Files: p.disk, Data: ledgerDirectory, Opening: openingPath, Store: p.storeOptions, Limits: w.limits,
+		Files: p.disk, Data: ledgerDirectory, Opening: openingPath, Store: p.storeOptions, Limits: w.limits, MostReplayed: w.mostReplayed,
 		Mistakes:  next.Flawed(func() workload.Flaw { return p.flaw }),
 		Transport: around.Transport, Jobs: around.Jobs, WrapHost: around.WrapHost, NewVerifier: around.NewVerifier,
 		Report: func(report messages.Report) { p.report(reports, report) }, Listener: ledgerListener{p}, Log: p.logger(),

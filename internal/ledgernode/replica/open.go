@@ -53,6 +53,8 @@ type Config struct {
 	ReplayAll bool
 	// Now, unless it is zero, lets Open tell that the node has been away: see mostReplayedAtOpening.
 	Now time.Time
+	// MostReplayed, if not zero, replaces mostReplayedAtOpening, which no simulated peak reaches.
+	MostReplayed int
 	// Beside, unless it is nil, starts some work on another core. That changes how soon a block is executed, and no result.
 	Beside func(work func())
 	// WhileLoading, unless it is nil, runs the work of making a ledger from its files. Nearly all that this allocates stays.
@@ -87,13 +89,13 @@ func Open(config Config) (*Replica, error) {
 	if config.NewVerifier != nil {
 		r.verifier = config.NewVerifier(r.Key)
 	}
-	if err := r.open(config.Opening, config.ReplayAll, config.Now); err != nil {
+	if err := r.open(config.Opening, config.ReplayAll, config.Now, cmp.Or(config.MostReplayed, mostReplayedAtOpening)); err != nil {
 		return nil, fmt.Errorf("opening the ledger: %w", err)
 	}
 	return r, nil
 }
 
-func (r *Replica) open(opening *io.SectionReader, replayAll bool, now time.Time) (err error) {
+func (r *Replica) open(opening *io.SectionReader, replayAll bool, now time.Time, mostReplayed int) (err error) {
 	r.calendar, r.olderBooks = r.network.Genesis.Calendar(), lru.New[[2]uint64, histories.BooksPage](maxOlderBooksBytes)
 	if r.shelves, err = openShelves(r.store, r.network.Genesis, r.network.Origin.Height, r.readForCutter); err != nil {
 		return err
@@ -123,7 +125,7 @@ func (r *Replica) open(opening *io.SectionReader, replayAll bool, now time.Time)
 	}
 	mayPutOff := !replayAll && err == nil
 	wasAway := len(checkpoints) > 0 && mayPutOff && now.After(time.UnixMilli(int64(newest.Time)).Add(leastAbsence))
-	for left := mostReplayedAtOpening; ; {
+	for left := mostReplayed; ; {
 		block, found, err := r.nextStored()
 		if !found {
 			return err
