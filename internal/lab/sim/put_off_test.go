@@ -64,3 +64,20 @@ func TestABlackStartLosesNothingThoughEveryRelayPutsItsBlocksOff(t *testing.T) {
 		}
 	}
 }
+
+func TestARelayThatReturnsAloneReplaysTheBlocksThatItPutOff(t *testing.T) {
+	parameters := withRelays(4)
+	parameters.CheckpointInterval = 32
+	w := unstarted(t, parameters, 1000, 100, 100, 100)
+	w.mostReplayed = 1
+	w.warmUp()
+	w.drop(stake.SetOf(1, 2, 3), false)
+	expect(t, w, 2*time.Minute, "it goes on alone", func() bool { return w.judge.highest >= 56 })
+	restore, highest := w.machines[0].holdWithoutPower(), w.judge.highest
+	w.run(15 * time.Second)
+	restore()
+	if w.stepUntil(w.machines[0].isBelowItsStore); !w.machines[0].isBelowItsStore() {
+		t.Fatal("it put no blocks off")
+	}
+	expect(t, w, promisedWait, "the chain goes on", func() bool { return w.judge.highest > highest+2 })
+}
