@@ -44,6 +44,8 @@ type gathering struct {
 	beganAt time.Time
 	// checks counts the times that its callers' contexts have been looked at.
 	checks int
+	// isOvertaken says that another of its sender's has left full. This one may never fill, so it waits for no backlog after that.
+	isOvertaken bool
 }
 
 // isGivenUp reports, once in each contextCheck, whether a caller has given up. That is answered as the gathering is sealed.
@@ -79,6 +81,9 @@ func (c *Client) gather(it *item, via route) {
 	g.items = append(g.items, it)
 	if size := len(g.items); size == maxSubmissionItems || size%largeEnvelope == 0 && !c.backlogged && c.heldUp[g.sender] == 0 && c.now().Sub(g.beganAt) >= largeTime {
 		delete(c.gatherings, at)
+		for _, other := range c.gatherings {
+			other.isOvertaken = other.isOvertaken || other.sender == g.sender
+		}
 		c.departAfter(0, g)
 	}
 }
@@ -110,7 +115,7 @@ func (c *Client) departAfter(wait time.Duration, g *gathering) { c.after(wait, f
 // as much, just when they have no time to spare.
 func (c *Client) depart(g *gathering) {
 	c.mutex.Lock()
-	isBehindBacklog := c.now().Sub(g.beganAt) < c.heldUp[g.sender] && !g.isGivenUp(c.now())
+	isBehindBacklog := c.now().Sub(g.beganAt) < c.heldUp[g.sender] && !g.isOvertaken && !g.isGivenUp(c.now())
 	isStalled := c.now().Sub(g.beganAt) < c.cadence.stall(c.now()) && c.senders[g.sender] > 0
 	if c.gatherings[g.platform] == g && (isBehindBacklog || isStalled || c.awaitsItsTurn(g, c.now())) {
 		c.departAfter(reviewInterval, g)

@@ -212,3 +212,34 @@ func TestSmallEnvelopesWithoutRoomAreGatheredAgainOnceAndInOrder(t *testing.T) {
 		t.Errorf("the envelopes are %v", envelopes)
 	}
 }
+
+// What was signed alone, or given a relay before the backlog began, may never fill an envelope.
+func TestASmallGatheringLeavesOnceALaterOneOfItsSenderHas(t *testing.T) {
+	for name, options := range map[string][]SubmitOption{"routed": {SignWith(payer), Via(1)}, "signed alone": {SignAlone(payer)}} {
+		c, now := offlineClient(), time.UnixMilli(1_800_000_000_000)
+		var timers []func()
+		c.ctx, c.simulation = t.Context(), &Simulation{Now: func() time.Time { return now }, After: func(_ time.Duration, do func()) { timers = append(timers, do) }}
+		c.network = c.table.network
+		submit := func(ref string, options ...SubmitOption) {
+			must.Succeed(t, c.Submit(t.Context(), &instruction.Instruction{Kind: instruction.Void, By: 1, Ref: ref}, func(*receipt.Ending, error) {}, options...))
+		}
+		tick := func() {
+			due := timers
+			now, timers = now.Add(reviewInterval), nil
+			for _, do := range due {
+				do()
+			}
+		}
+		submit("first", options...)
+		c.heldUp = map[uint64]time.Duration{1: time.Hour}
+		if tick(); len(c.gatherings) != 1 {
+			t.Fatalf("%s: it has not waited behind the backlog", name)
+		}
+		for i := range maxSubmissionItems {
+			submit(fmt.Sprint("r", i), SignWith(payer))
+		}
+		if tick(); len(c.gatherings) > 0 {
+			t.Errorf("%s: it still waits, though %d later ones have left", name, maxSubmissionItems)
+		}
+	}
+}

@@ -923,6 +923,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1204](bugs/bug-1204-a-test-awaited-an-unmatched-side.md) | the test of locks awaited a side that could never match | mended |
 | [1233](bugs/bug-1233-a-gateway-lost-its-trades-to-new-aliases.md) | a gateway took new settings of aliases under its open trades | mended |
 | [1245](bugs/bug-1245-an-honest-leaf-was-banned-in-a-stall.md) | a relay banned an honest leaf in a stall | mended |
+| [1246](bugs/bug-1246-a-small-gathering-waited-out-an-overload.md) | a small gathering waited until an overload was over | mended |
 
 | What no design can mend | |
 |---|---|
