@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 	"testing"
@@ -14,6 +15,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/cli/clitest"
+	"github.com/tidewater-clearing/tidewater/internal/desk/governance"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api/apitest"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 	"github.com/tidewater-clearing/tidewater/receipt"
@@ -23,6 +26,8 @@ import (
 func scriptOfEveryCommand(publicKey func(arguments string) string) []string {
 	const operators, cash, newBond = " --key 0.key --key 3.key", " --currency USD --amount 1.00", " --isin XS2027000012"
 	const one, waiting, rate = bonds + "1", " --no-wait --from 1/0 --to 2/0", " --key 1.key --from 1/0 --per 1000" + newBond + cash
+	const supervised, urgently = " --key 8.key" + operators, " --urgent" + operators // These relays run no trial of a build.
+	locked := fmt.Sprintf(" --common-ref DEAL --agent 3 --deliver-hash %v --return-hash %v", ledgertest.Secrets[0].Hash(), ledgertest.Secrets[1].Hash()) + waiting + one + cash
 	anna := " --key 1.key --name anna --public-key " + publicKey("user --member 1 --out anna.key")
 	ninth := operators + " --member 9 --version 1 --public-key " + publicKey("member --member 9 --version 1 --out 9-1.key")
 	publicKey("member --member 9 --version 2 --out 9-2.key")
@@ -40,6 +45,14 @@ func scriptOfEveryCommand(publicKey func(arguments string) string) []string {
 		"receive --key 2.key --free --wait-if-short" + waiting + bonds + "7",
 		"transfer --key 1.key --ref DROPPED --hold" + waiting + one, "cancel --key 1.key --target DROPPED", "void --key 1.key --ref UNUSED",
 
+		"deliver --key 1.key --ref LOCKED" + locked, "receive --key 2.key" + locked, "start-payment --key 3.key --target LOCKED --target-sender 1",
+		"unlock --key 3.key --target LOCKED --target-sender 1 --secret " + ledgertest.Secrets[0].String(),
+
+		"freeze --account 1/1" + supervised, "thaw --account 1/1" + supervised, "freeze --account 1/1" + supervised,
+		"freeze" + newBond + supervised, "thaw" + newBond + supervised, "freeze" + newBond + supervised,
+		"suspend --member 77" + operators, "close-out --member 77" + supervised, "move-accounts --accounts 77/0 --successor 2" + supervised,
+		"take-over --key 2.key --from 77/0 --to 2/77-0" + one, "move-accounts --accounts 77/0 --successor 1" + supervised,
+
 		"user add --role instruct --limit USD=1" + anna, "transfer --key anna.key --ref ASKED" + waiting + one, "approve ASKED --key 1.key",
 		"user add --role read" + anna, "user revoke --key 1.key --name ben",
 		"user policy --key 1.key --roots 1 --free-deliveries allow", "user policy --key 1.key --roots 1 --free-deliveries approve",
@@ -50,6 +63,8 @@ func scriptOfEveryCommand(publicKey func(arguments string) string) []string {
 		"replace-key --key 9-1.key --new-key 9-2.key --keep-waiting",
 		"suspend --member 9" + operators, "reinstate --member 9" + operators, "suspend --member 9" + operators,
 		"add-holiday --date 2999-01-02" + operators, "set-cutoffs --zone UTC --date 2999-01-03 --dvp-cutoff 14:00 --fop-cutoff 16:00" + operators,
+		"build approve 1.0.1+new" + urgently, "build withdraw 1.0.1+new" + urgently,
+		"build canaries --trial 1s 1" + urgently, "build canaries --trial 168h 1" + urgently,
 		"add-validator --name west --stake 5 --peer west:7400 --public-key " + publicKey("validator --out west.key") + operators,
 		"set-stake 1=400" + operators, "set-stake 1=300 --key 0.key --draft raise", "cosign raise --key 3.key --submit", "set-stake 1=100" + operators,
 		"set-relays --anyone" + operators, "set-relays 0 1" + operators,
@@ -76,13 +91,13 @@ func sendingCommands(parent *cobra.Command) (names []string) {
 	return names
 }
 
-// outcomesOfAll returns what has happened to the founders, but for the kinds that can only stop something, or do nothing.
+// outcomesOfAll returns what has happened to the first four founders and the supervisor, but for the kinds that can only stop something, or do nothing.
 func outcomesOfAll(t *testing.T) (all []string) {
 	harmless := []instruction.Kind{instruction.Hold, instruction.Cancel, instruction.RevokeUser, instruction.Total, instruction.Reserve}
 	d, command := desk{genesis: "genesis.json", timeout: time.Minute}, new(cobra.Command)
 	command.SetContext(t.Context())
 	must.Succeed(t, d.run(command, func(ctx context.Context, c *client.Client) error {
-		for member := range 4 {
+		for _, member := range []int{0, 1, 2, 3, 8} {
 			must.Succeed(t, c.Feed(ctx, must.Get(readSigner(fmt.Sprint(member, ".key"))), client.FeedRequest{}, func(page *receipt.FeedPage) error {
 				for _, o := range page.Outcomes {
 					if !slices.Contains(harmless, o.Instruction.Kind) {
@@ -97,8 +112,27 @@ func outcomesOfAll(t *testing.T) (all []string) {
 	return all
 }
 
+// listTwoBuilds lets one be withdrawn: an approval that only waits can't be, and nor can the last.
+func listTwoBuilds(t *testing.T, chain *apitest.Chain) {
+	command := buildsCommand(cobra.Command{}, func(request *governance.Builds, names []string) error {
+		request.Terms.Approve = names
+		return nil
+	})
+	command.SetArgs(strings.Fields("1.0.0+old 1.0.1+new --urgent --ref BUILDS --key 0.key --key 3.key"))
+	command.SetOut(io.Discard)
+	command.SetErr(io.Discard)
+	must.Succeed(t, command.ExecuteContext(t.Context()))
+	startFirstChange(t, chain)
+}
+
 func TestAScriptThatIsRunAgainElsewhereMovesAndLoosensNothing(t *testing.T) {
-	_, expect := openDesk(t, func(file *genesis.File) { file.Roles.RecoveryDelay = 1 })
+	chain, expect := openDesk(t, func(file *genesis.File) {
+		file.Members = append(file.Members, genesis.Member{ID: 8, Name: "8", Key: genesis.Key(ledgertest.Key(8, 0))})
+		file.Roles.Supervisors, file.Roles.RecoveryDelay = []uint64{8}, 1
+		file.Validators[0].Stake = 3 // The other is then small enough for a canary.
+	})
+	writeMemberKey(t, 8)
+	listTwoBuilds(t, chain)
 	publicKey := func(arguments string) string { return expect("keygen "+arguments+" --plain", "", "") }
 	clitest.WriteText(t, ".", "day.csv", fundingHeader+"F-1,FUND,2,0,USD,1\n")
 	expect("user add --key 1.key --ref BEN --name ben --role read --public-key "+publicKey("user --member 1 --out ben.key"), "settled", "")
