@@ -80,6 +80,35 @@ The peak day with chains, one run each, without AVX-512. The second and third ha
 
 After the load, with 30% away, an empty block took a roomy machine 0.15 s, where it had taken 0.29, and a standard one 0.35 s. With all present that would be up to 0.5 s, against a target of 0.35.
 
+## On one machine
+
+An idle EPYC of 32 cores, without AVX-512, with the same round trips. `2adf9fcb` and `a9d4f103` ran in turn, three times each. The second has other work on rows too. Waits are p99s of whole runs of about 20 s at 3,000 rows a second, with 30% killed.
+
+| | `2adf9fcb` | `a9d4f103` |
+|---|---|---|
+| 40 validators and 18 clients on five cores: 2,000 ms | 3.34, 2.79, 2.70 s | 2.83, 2.90, 2.80 s |
+| 1,000 ms | 3.04, 3.13, 2.76 s | 2.48, 2.87, 2.56 s |
+| 500 ms | 3.17, 2.70, 2.79 s | 2.80, 2.88, 2.83 s |
+| 250 ms | 3.39, 2.87, 2.93 s | 3.48, 3.06, 2.68 s |
+| 64 validators on all cores, 250 ms | 1.52, 1.42, 1.49 s | 1.05, 1.08, 1.07 s |
+| 100 validators on twelve cores, idle, at 500 ms: the gap | 1.02, 1.03, 0.95 s | 0.51, 0.52, 0.50 s |
+| A leaf's block there | 13.7, 12.8, 11.9 ms | 11.0, 10.1, 10.3 ms |
+| A relay's validator's | 39, 36, 35 ms | 33, 31, 30 ms |
+
+**CometBFT,** on those 64 validators, took 4.68, 4.95 and 4.95 s to a proof, and 3.76, 2.89 and 2.90 s to a commit. That was with 1 s blocks and 700 ms for a proposal, the best of four settings. The others gave 4.84 (250 and 450 ms), 6.10 (500 and 700) and 6.93 s (500 and 1,000), in one run each.
+
+## The brief's three failures
+
+With 400 ms blocks, on 2,000 validators, one run each.
+
+| | |
+|---|---|
+| 30% away, on the real roomy machines | The longest gap was 1.52 s |
+| Every height in emergency mode, and 30% frozen; simulated | The worst wait was 3.3 s. The busiest validator sent 563 KB a second and took 0.21 core, and a leaf sent 5 packets a second |
+| 800 return to three ratified rivals; simulated | The lowest won, and all were on one chain 3.5 s later |
+
+With 500 ms blocks, 70 attacks on 60 validators had a worst wait of 5.95 s, against 5.75 s before. An earlier build had 8.27 s under `flicker`. In eight further seeds of that, the worst were 6.15 s now, and 8.01 s before.
+
 ## What is left
 
 - **The block that a drop hits waits 0.5 s for its batches,** since their forwarders have died. It is answered after 1.5 s, and has enough rows to set the p99.
