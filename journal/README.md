@@ -924,6 +924,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1233](bugs/bug-1233-a-gateway-lost-its-trades-to-new-aliases.md) | a gateway took new settings of aliases under its open trades | mended |
 | [1245](bugs/bug-1245-an-honest-leaf-was-banned-in-a-stall.md) | a relay banned an honest leaf in a stall | mended |
 | [1246](bugs/bug-1246-a-small-gathering-waited-out-an-overload.md) | a small gathering waited until an overload was over | mended |
+| [1260](bugs/bug-1260-new-keys-take-minutes.md) | hundreds of new keys take minutes to come into force | **open** |
+| [1261](bugs/bug-1261-the-ceiling-on-floods-leaks.md) | large envelopes get past the ceiling on floods | **open** |
 
 | What no design can mend | |
 |---|---|

@@ -58,4 +58,5 @@ More witnesses would not do, since a batcher hears only from forwarders, and fin
 - **400 equivocating leaves each sent five votes for each block to every relay.** A machine's packets rose from 5,000 to 18,000 a second, a relay's validator took 0.23 core in place of 0.05, and pairs took 2.4 s. A stranger's quota lasted for the whole attack, and a link that is left unread still costs packets. So a stranger that keeps voting is banned.
 - The ban alone was worse in the simulator: the banned dialled again at once, and relays made 65 handshakes a second in place of 28. They are now refused at their pass. Relays then receive 137 packets a second in place of 230, but the simulator's packets are cheap, and its waits are the same: 4.6 s at worst against 4.5.
 - **Busy clients had up to 110 links.** A repeat with a retired table's receipt reads a page of the history, and each such read first asked a third of stake for the head. It never needed that.
-- **443 new keys took 28 changes, and over three minutes.** Each change holds a desk's receipts up for about 45 ms of its own work. With 64 keys in a change there would be 7, but each would cost every leaf four times as much at once. We left it at 16.
+- **443 new keys need 28 changes, and over three minutes.** Each change holds a desk's receipts up for about 45 ms of its own work. With 64 keys in a change there would be 7, but each would cost every leaf four times as much at once. We left it at 16: see [bug 1260](bugs/bug-1260-new-keys-take-minutes.md).
+- **The new version never came into force, and we first blamed those keys.** But tracks take turns, so a version is proposed after one change of keys at most, which `TestAVersionDoesNotWaitForAQueueOfNewKeys` now shows. The operator's log says that the request was never accepted, since no node served its client. That client's last failure was a committee "short of a quorum", which is how another chain's block looks, and the run recorded no table at all. So it had most likely met [bug 1116](bugs/bug-1116-bans-before-the-first-block.md), and the run says nothing of an upgrade during a drop.

@@ -13,7 +13,7 @@ A model that wrote none of them tried to break these, on ten cores of a crowded 
 | Bug 1061 | Read only | A forged block of the present fails the retired table's `Until`, once the handover is known |
 | The merged audit | One line of a `quick` record was doctored at random, and given to the deleted replay and to the audit | Bug 1186. After its fix the replay objected to 314 of 600, and the audit to all of those |
 
-**The ceiling holds less than it says.** In the simulator that member's level fell to 64 KiB a block, and it still had 600 to 900 KB in each. So its rows were in time partly because the ceiling leaks. We did not find the leak. Whoever closes it should run this case again: the level halves with every slow pair, even if the load is not the cause.
+**The ceiling holds less than it says.** In the simulator that member's level fell to 64 KiB a block, and it still had 600 to 900 KB in each. So its rows were in time partly because the ceiling leaks. The leak is [bug 1261](bugs/bug-1261-the-ceiling-on-floods-leaks.md). Whoever closes it should run this case again: the level halves with every slow pair, even if the load is not the cause.
 
 **The audit's excuses.** Those in `queue.go` for a backlog and for cut-offs were read, and no doctored record reached them. The two steps that were replaced in its sound record are a matter of the fixture. Steps that name a shortage are still doctored in three cases.
 

@@ -2,9 +2,11 @@ package ledger
 
 import (
 	"math"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
@@ -17,5 +19,38 @@ func TestTheBusinessDayCanFollowClocksThatGoForward(t *testing.T) {
 	s.block("1s", "summer SET_CUTOFFS by=0 date=Sat dvp=15:00 fop=17:00")
 	if s.block("Mon23:30", "early PAY 0>2 EUR=1"); !strings.HasPrefix(s.play.fates["early"], "settled") {
 		t.Fatal("the day has not begun at half past midnight, local time")
+	}
+}
+
+// A fifth of the stake was 443 of 2,000 validators. Blocks come every 2 s, and each change is as quick as the protocol allows.
+func TestABreachedFifthHasNewKeysWithinThirtySeconds(t *testing.T) {
+	if openbug.Fails(t, 1260, "still have their old keys") {
+		return
+	}
+	const breached, blocks = 443, 15
+	c := newCouncil(t, breached)
+	var unaccepted []instruction.Instruction
+	for validator := range breached {
+		unaccepted = append(unaccepted, c.rotate(validator))
+	}
+	var last Block
+	for range blocks {
+		var block Block
+		if now := c.Membership().Succession(); now.Started {
+			block.Retires = last.Starts == 0 // Both tables seal one block first.
+		} else if now.Change != nil {
+			block.Starts = now.Change.Number
+		}
+		c.now += 2000
+		sent := unaccepted
+		last, unaccepted = block, nil
+		for i, outcome := range c.run(block, sent...) {
+			if outcome != instruction.Settled {
+				unaccepted = append(unaccepted, sent[i])
+			}
+		}
+	}
+	if old := slices.DeleteFunc(slices.Clone(c.Membership().Succession().Epoch.Validators), hasNewKeys); len(old) > 0 {
+		t.Errorf("%d still have their old keys", len(old))
 	}
 }

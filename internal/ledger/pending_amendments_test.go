@@ -384,6 +384,22 @@ func TestManyValidatorsRotateAtOnceInBoundedSteps(t *testing.T) {
 	}
 }
 
+func hasNewKeys(v epoch.Validator) bool { return v.KeySince > 0 }
+
+func TestAVersionDoesNotWaitForAQueueOfNewKeys(t *testing.T) {
+	const validators = 3 * amendments.MaxOwnAmendments
+	c := newCouncil(t, validators)
+	for validator := range validators {
+		c.expect(instruction.Settled, c.rotate(validator))
+	}
+	c.expect(instruction.Settled, c.upgrade())
+	c.complete() // The keys whose change was proposed already.
+	c.complete()
+	if now := c.Membership().Succession().Epoch; now.Version != 5 || hasNewKeys(now.Validators[validators-1]) {
+		t.Errorf("version %d is in force, and %d amendments wait", now.Version, len(c.Membership().Governance().Waiting))
+	}
+}
+
 func TestOperatorsAddValidatorsInBoundedSteps(t *testing.T) {
 	c := newCouncil(t, 4)
 	add := func(count int) instruction.Instruction {

@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/testkit"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 // Relays check 2,000 signatures a second, and ordinary members send 300 transfers.
@@ -71,6 +73,34 @@ func TestOnlyAMemberThatLongHasMostOfCrowdedBlocksGetsACeiling(t *testing.T) {
 		}
 		if ceiling.adjust(ordinary(megabyte/10), second, 2*second); len(ceiling.heavy) > 0 {
 			t.Errorf("%s: the ceiling outlasts it", name)
+		}
+	}
+}
+
+// The ceiling counts for the bulk lanes and the express lanes apart, and no envelope can be split. So twice the level and one envelope may pass.
+func TestAMemberThatSendsLargeEnvelopesKeepsToItsCeiling(t *testing.T) {
+	if openbug.Fails(t, 1261, "under a ceiling of") {
+		return
+	}
+	const rows = 1000
+	for _, used := range []int{1, 5} {
+		w := newWorld(t, 5)
+		w.every(ms, 12*second, func() {
+			for _, n := range w.relays {
+				n.pool.ceiling.heavy[flooders[0]], n.pool.ceiling.level = true, leastShare
+			}
+		})
+		w.flood(flooders[:1], rows, 12*second, w.relays[:used]...)
+		w.run(4 * second)
+		most, pool := 0, w.relays[0].pool
+		for range 4 {
+			w.run(w.interval())
+			loads, _, _ := pool.loadsIn(pool.ceiling.block)
+			most = max(most, loads[flooders[0]])
+		}
+		envelope := ledgertest.Envelopes(w.enclose(w.makeUpMany(flooders[0], rows)...).encoded)[0].Load()
+		if most > 2*leastShare+envelope {
+			t.Errorf("through %d relays, a block had %d KiB under a ceiling of %d", used, most>>10, leastShare>>10)
 		}
 	}
 }
