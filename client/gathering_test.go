@@ -74,14 +74,15 @@ func TestClosingAnswersWhatIsStillBeingGathered(t *testing.T) {
 func TestAGatheringGrowsBehindItsOwnBacklogUntilACallerGivesUp(t *testing.T) {
 	const never = time.Hour
 	for name, test := range map[string]struct {
-		heldUp                   uint64
-		heldFor, givenUpAt, want time.Duration
+		heldUp                           uint64
+		heldFor, givenUpAt, endsAt, want time.Duration
 	}{
-		"no backlog":          {1, 0, never, 40 * time.Millisecond},
-		"a short one":         {1, time.Second, never, time.Second},
-		"a long one":          {1, time.Minute, never, time.Minute},
-		"the caller gives up": {1, time.Minute, 3 * time.Second, 2 * contextCheck},
-		"another member's":    {2, time.Minute, never, 40 * time.Millisecond},
+		"no backlog":          {1, 0, never, never, 40 * time.Millisecond},
+		"a short one":         {1, time.Second, never, never, time.Second},
+		"a long one":          {1, time.Minute, never, never, time.Minute},
+		"the caller gives up": {1, time.Minute, 3 * time.Second, never, 2 * contextCheck},
+		"the backlog ends":    {1, math.MaxInt64, never, time.Second, time.Second},
+		"another member's":    {2, time.Minute, never, never, 40 * time.Millisecond},
 	} {
 		c, began := offlineClient(), time.UnixMilli(1_800_000_000_000)
 		now, next := began, func() {}
@@ -96,6 +97,9 @@ func TestAGatheringGrowsBehindItsOwnBacklogUntilACallerGivesUp(t *testing.T) {
 		for ; len(c.gatherings) > 0; next() {
 			if c.heldUp[test.heldUp] = test.heldFor; now.Sub(began) >= test.givenUpAt {
 				giveUp()
+			}
+			if now.Sub(began) >= test.endsAt {
+				clear(c.heldUp)
 			}
 		}
 		if giveUp(); now.Sub(began) < test.want || now.Sub(began) > test.want+2*reviewInterval {

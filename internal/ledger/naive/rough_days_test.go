@@ -239,6 +239,7 @@ func (d *day) lostDebts(t *testing.T) (losses []string) {
 		}
 	}
 	var paidCoupons []fate
+	closedOut := map[uint64]bool{}
 	told, err := d.play(d.ownBudget(), new(sync.Map))
 	if err != nil {
 		t.Fatalf("on day %d, %v", d.seed, err)
@@ -251,9 +252,12 @@ func (d *day) lostDebts(t *testing.T) (losses []string) {
 		if f.Kind == instruction.Coupon && f.last.Outcome == instruction.Settled {
 			paidCoupons = append(paidCoupons, f)
 		}
+		if f.Kind == instruction.CloseOut && f.last.Outcome == instruction.Settled {
+			closedOut[f.Subject] = true
+		}
 	}
 	for _, f := range fates {
-		if (f.last.Progress.Closing || f.Kind == instruction.Claim) && !f.isPaidOrForgiven() {
+		if (f.last.Progress.Closing || f.Kind == instruction.Claim) && !f.isPaidOrForgiven(closedOut) {
 			losses = append(losses, fmt.Sprintf("the debt %s has ended as %v", f.Ref, f.last.Outcome))
 		}
 		for _, coupon := range paidCoupons {
@@ -271,10 +275,12 @@ func (d *day) lostDebts(t *testing.T) (losses []string) {
 }
 
 // isPaidOrForgiven lets a claim end with its link, since its coupon may not have been paid.
-func (f fate) isPaidOrForgiven() bool {
+func (f fate) isPaidOrForgiven(closedOut map[uint64]bool) bool {
 	switch f.last.Outcome {
-	case instruction.Settled, instruction.ClosedOut:
+	case instruction.Settled:
 		return true
+	case instruction.ClosedOut:
+		return closedOut[f.From.Member] || closedOut[f.To.Member]
 	case instruction.Cancelled:
 		return f.last.Progress.Cancelling != 0 || f.From.Member == f.To.Member
 	case instruction.Repaid:

@@ -51,10 +51,16 @@ func TestTheGapSettlesWhereTheMachineHasRoom(t *testing.T) {
 	for _, perBlock := range []time.Duration{200 * ms, 350 * ms, 600 * ms} {
 		for _, load := range []float64{0, 0.1, 0.25} {
 			m := machine{perBlock: perBlock, took: 600 * ms, load: load}
-			m.play(5 * usualTime)
+			gapFor := func(busy float64) time.Duration {
+				return min(max(scale(perBlock, 1/(busy-load)), m.took), mostRest*m.took, longest)
+			}
+			m.play(20 * time.Second)
+			if gaps := m.play(80 * time.Second); slices.Min(gaps) < scale(gapFor(mostBusy), 0.85) || slices.Max(gaps) > scale(gapFor(leastBusy), 1.2) {
+				t.Errorf("%v a block beside %v: after 20 s the gaps are from %v to %v", perBlock, load, slices.Min(gaps), slices.Max(gaps))
+			}
 			m.messages = 0
 			gaps := m.play(time.Minute)
-			want := min(max(scale(perBlock, 1/(aimAt(gaps[0])-load)), m.took), mostRest*m.took, longest)
+			want := gapFor(aimAt(gaps[0]))
 			if slices.Min(gaps) < scale(want, 0.85) || slices.Max(gaps) > scale(want, 1.2) || slices.Max(gaps) > scale(slices.Min(gaps), notable) || m.messages > 2 {
 				t.Errorf("%v a block beside %v: it sends %d messages, and the gaps are from %v to %v, not %v", perBlock, load, m.messages, slices.Min(gaps), slices.Max(gaps), want)
 			}
