@@ -678,7 +678,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [522](bugs/bug-522-loosened-tests.md) | tests were loosened | **open** |
 | [523](bugs/bug-523-judges-excuse-too-much.md) | the judges excuse too much | **open** |
 | [524](bugs/bug-524-documents-contradict.md) | the documents contradict each other | **open** |
-| [525](bugs/bug-525-pause-with-a-deep-book.md) | the chain paused with a deep book | gone on four nodes; not tried again on 36 |
+| [525](bugs/bug-525-pause-with-a-deep-book.md) | the chain paused with a deep book | **open**: gone on four nodes, and not tried again on 36 |
 | [532](bugs/bug-532-cut-off-ledger-node-stays-active.md) | a standby never replaced a ledger node that was cut off from its peers | mended |
 | [535](bugs/bug-535-same-addresses-use-up-rotations.md) | `rotate-keys --keep-keys`, run again, used up rotations | mended |
 | [538](bugs/bug-538-a-message-of-many-requests-is-never-answered.md) | a message of many requests is never answered | mended |
@@ -896,7 +896,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1040](bugs/bug-1040-a-late-ready-vote.md) | a change never started if a new relay's Ready vote was always late | mended |
 | [1060](bugs/bug-1060-a-listing-changed-a-request-in-use.md) | a data race in the Go client's lists | mended |
 | [1061](bugs/bug-1061-a-slow-clock-witnessed-old-blocks.md) | a slow clock let the Go client trust a retired table's block | mended |
-| [1062](bugs/bug-1062-a-slow-validator-took-a-relay-for-a-stranger.md) | a very slow validator took a new relay for a stranger | open |
+| [1062](bugs/bug-1062-a-slow-validator-took-a-relay-for-a-stranger.md) | a very slow validator took a new relay for a stranger | **open** |
 | [1070](bugs/bug-1070-put-off-blocks-hid-a-fork.md) | blocks that opening had put off could hide a fork | mended |
 | [1085](bugs/bug-1085-a-transfer-waited-for-tomorrows-trades.md) | a transfer waited for trades that were not due, and behind another member's | mended |
 | [1086](bugs/bug-1086-an-early-transfer-was-seen-too-late.md) | a transfer that went on before its turn could change a later trade's time or room | mended |

@@ -17,13 +17,13 @@ All had 2,000 validators on two-core EPYC VMs, with AVX-512 off or absent, and e
 
 None had a late row or a wrong outcome. The audits of `overlap` and `peak-day-33` break `votes-again`, since nine hosts' records were not fetched from the first, and one host never started in the second.
 
-**The first set showed that the pace was too timid.** The median machine used a quarter of its cores, and there were only 231 heights. With [early closing, deputies and an averaged pace](review-of-early-closing.md) there were 581, on slower machines.
+**The first set showed that the pace was too timid.** The median machine used a quarter of its cores, and there were only 231 heights. With [early closing, deputies and an averaged pace](short-blocks.md) there were 581, on slower machines.
 
 ## Runs that the rig spoilt
 
 One of the first set's three desk machines lost up to six of its eight cores to its host. The other two still tell something.
 
-- **`breach`.** That machine's clients first reached the last run's nodes, which had the same keys, and never got an answer (bug 1116). While 20% lied, the other desks waited up to 9.6 s, and up to 13.7 s as the last quarter was upgraded. The new version never came into force, since 443 new keys took 28 changes. The audit also has 39 rows that were refused where the workload expected otherwise. Those that we read were for too many open instructions, or followed from that: a third of the members never sent their sides.
+- **`breach`.** That machine's clients first reached the last run's nodes, which had the same keys, and never got an answer (bug 1116). While 20% lied, the other desks waited up to 9.6 s, and up to 13.7 s as the last quarter was upgraded. The new version was never requested, since the operators' client had met the same bug. The audit also has 39 rows that were refused where the workload expected otherwise. Those that we read were for too many open instructions, or followed from that: a third of the members never sent their sides.
 - **`black-start`.** Votes resumed after 5.9 s, and receipts after 15 s. The backlog was gone after about 40 s (the target is 20), and the night after about 62 s (60). The last relay caught up after 82 s. Hosts were a third busy.
 - **`lost-region`** has no report. The new table was in force 22 s after the request, and the two machines' worst wait was 4.3 s.
 - Three more runs began after their start time, and show nothing. Copying the program to five sick machines held up the command for all.
