@@ -678,7 +678,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [522](bugs/bug-522-loosened-tests.md) | tests were loosened | **open** |
 | [523](bugs/bug-523-judges-excuse-too-much.md) | the judges excuse too much | **open** |
 | [524](bugs/bug-524-documents-contradict.md) | the documents contradict each other | **open** |
-| [525](bugs/bug-525-pause-with-a-deep-book.md) | the chain paused with a deep book | **open**: gone on four nodes, and not tried again on 36 |
+| [525](bugs/bug-525-pause-with-a-deep-book.md) | the chain paused with a deep book; gone on four nodes, and not tried again on 36 | **open** |
 | [532](bugs/bug-532-cut-off-ledger-node-stays-active.md) | a standby never replaced a ledger node that was cut off from its peers | mended |
 | [535](bugs/bug-535-same-addresses-use-up-rotations.md) | `rotate-keys --keep-keys`, run again, used up rotations | mended |
 | [538](bugs/bug-538-a-message-of-many-requests-is-never-answered.md) | a message of many requests is never answered | mended |
