@@ -7,6 +7,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"connectrpc.com/connect"
 )
 
 // The client puts all relays in a line, drawn by stake, and its pool is the first poolSize of them that are up. A relay
@@ -55,6 +57,8 @@ type candidate struct {
 	awayAt time.Time
 	// lostAt is when a link to the node was last given up for want of an acknowledgement.
 	lostAt time.Time
+	// restsUntil is set if the node has refused the last link, and asked the client to come back later.
+	restsUntil time.Time
 	// witness is the link to the node, if the node is connected only as a witness. The node is then outside the pool,
 	// but still in line for it.
 	witness        *link
@@ -101,10 +105,12 @@ func (p *nodePool) head() []*candidate {
 func (c *Client) fillPool(now time.Time) {
 	head := c.head()
 	room := maxHandshakes - count(c.links, func(l *link) bool { return !l.serving })
+	hasPlenty := count(c.links, func(l *link) bool { return l.taking && !l.isWitness() }) >= poolSize/2
 	var due []*candidate
 	for _, node := range head {
 		switch node.witness = nil; {
 		case node.linked || node.redialAt.After(now):
+		case hasPlenty && !node.Own && node.restsUntil.After(now):
 		case node.failing:
 			due = append(due, node)
 		case room > 0:
@@ -165,7 +171,16 @@ func (c *Client) noteFailure(l *link, cause error, now time.Time) {
 	node.failing, node.wasLeaf = true, errors.Is(cause, errLeaf)
 	wait := redialTime * time.Duration(1+slices.Index(c.candidates, node)/redialsAtOnce)
 	node.redialAt = now.Add(wait/2 + time.Duration(c.random().Int64N(int64(wait/2))))
+	if node.restsUntil = (time.Time{}); !l.serving && asksToWait(cause) {
+		node.restsUntil = now.Add(refusalRest - time.Duration(c.random().Int64N(int64(refusalRest/2))))
+	}
 	if errors.Is(cause, ErrForged) || node.wasLeaf {
 		node.redialAt = now.Add(banTime)
 	}
+}
+
+// asksToWait reports whether a node has itself said that it can't serve yet. A call that reached no node has no details.
+func asksToWait(err error) bool {
+	var said *connect.Error
+	return errors.As(err, &said) && said.Code() == connect.CodeUnavailable && len(said.Details()) > 0
 }

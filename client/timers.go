@@ -97,6 +97,9 @@ const (
 	// redialTime is the longest wait before a relay that failed is tried again, and so
 	// the longest that it takes to find one that has come back.
 	redialTime = time.Second
+	// refusalRest is the longest that a relay which is catching up is left alone, while half of the pool serves. Each call costs
+	// it a handshake, and a large relay is in most desks' pools.
+	refusalRest = 5 * time.Second
 	// redialGap is the least time between two such tries, while other relays serve.
 	redialGap = 150 * time.Millisecond
 	// askAgainTime is how long a relay keeps a copy that it has said must be sent again, or that it was too far behind to reject.
