@@ -120,6 +120,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 |---|---|
 | [coming-back](coming-back.md) | A nonce in a block, instead of a poll of the stake |
 | [starved-return](starved-return.md) | A return on a third of a core: no signatures meanwhile, and fresher checkpoints |
+| [slowest-returns](slowest-returns.md) | Why one relay in 59 took 30 s or more to return at full size, and two small mends |
 | [catching-up](catching-up.md), [stampede](stampede.md) | A relay's return in seconds, and how it grows; the first design, in which every validator caught up |
 | [changing-roles](changing-roles.md) | Newcomers, new keys and new roles in a node that keeps running (partly superseded) |
 | [faults](faults.md) | Trials on real processes, and what they broke |
@@ -926,6 +927,9 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1233](bugs/bug-1233-a-gateway-lost-its-trades-to-new-aliases.md) | a gateway took new settings of aliases under its open trades | mended |
 | [1245](bugs/bug-1245-an-honest-leaf-was-banned-in-a-stall.md) | a relay banned an honest leaf in a stall | mended |
 | [1246](bugs/bug-1246-a-small-gathering-waited-out-an-overload.md) | a small gathering waited until an overload was over | mended |
+| [1270](bugs/bug-1270-desks-redialled-a-returning-relay.md) | desks called a returning relay every second | mended |
+| [1271](bugs/bug-1271-a-new-block-waited-for-an-inquiry.md) | catching up waited for an inquiry before each new block | mended |
+| [1272](bugs/bug-1272-a-slow-relay-chases-short-blocks.md) | a slow relay chases short blocks | **open** |
 | [1260](bugs/bug-1260-new-keys-take-minutes.md) | hundreds of new keys take minutes to come into force | **open** |
 | [1261](bugs/bug-1261-the-ceiling-on-floods-leaks.md) | large envelopes get past the ceiling on floods | **open** |
 

@@ -118,7 +118,7 @@ func (s *syncSession) requestListing(first uint64, slots []slot) {
 	}
 	count, network := len(slots), s.Network.Remembering() // A request's answers are checked one at a time.
 	listing := s.fetcher.add(&request{
-		query: message{kind: askBlocks, height: first, count: uint32(count)}, servedBy: holdsBlock(first), cost: time.Duration(count) * proofCost,
+		query: message{kind: askBlocks, height: first, count: uint32(count)}, cost: time.Duration(count) * proofCost,
 		check: func(body []byte) (func(time.Time), error) {
 			listed, err := checkBlocks(network, body, first, count)
 			if err != nil {
@@ -130,9 +130,19 @@ func (s *syncSession) requestListing(first uint64, slots []slot) {
 			return func(time.Time) { s.acceptListing(listed) }, nil
 		},
 	})
+	listing.servedBy = func(h holdings) bool {
+		return holdsBlock(first)(h) || !listing.wasPut() && s.isLikelyToHold(h, first)
+	}
 	for i := range slots {
 		slots[i].requests = []*request{listing}
 	}
+}
+
+// isLikelyToHold reports whether to ask a peer for a final block that nobody claims yet. One that keeps up, and had the block
+// before, has probably got this one since it last answered. To wait for the next inquiry would take longer than a short block
+// does, so a relay that has almost caught up would stay one block behind.
+func (s *syncSession) isLikelyToHold(h holdings, height uint64) bool {
+	return !h.behind && holdsBlock(height-1)(h) && !s.fetcher.claim(holdsBlock(height))
 }
 
 // checkBlocks decodes a listing, and verifies every block's own proof. The last block's proof would be enough for

@@ -45,6 +45,9 @@ type request struct {
 	ended bool
 }
 
+// wasPut reports whether any peer has been asked.
+func (r *request) wasPut() bool { return r.query.id != 0 }
+
 // An attempt is a request that has been put to a peer, who has not replied.
 type attempt struct {
 	id      uint64

@@ -73,6 +73,8 @@ type machine struct {
 
 	// receiveTime, if not zero, is what each byte takes to come in.
 	receiveTime time.Duration
+	// price, if set, says how long a job takes here.
+	price func(job.Job) time.Duration
 
 	coreFreeAt, sendFreeAt, receiveFreeAt time.Time
 	windows                               map[stake.Index]int
@@ -112,6 +114,9 @@ func (n *node) compute(duration time.Duration) (doneAt time.Time) {
 func (n *node) Start(next job.Job) {
 	n.post(n.cluster.now, func(time.Time) {
 		var err error
+		if n.price != nil {
+			next.Cost = n.price(next)
+		}
 		cost := n.cluster.timed(next.Cost, func() { err = next.Work() })
 		if doneAt := n.compute(cost); err != nil {
 			n.failure = err

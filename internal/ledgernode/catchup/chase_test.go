@@ -1,0 +1,59 @@
+package catchup
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/mempool"
+	"github.com/tidewater-clearing/tidewater/internal/machine/job"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
+)
+
+// chase has a relay start four heights behind, while two more become final in each gap. It has their batches, and takes so
+// long to replay each two. Its peers are up to 160 ms away. It must be level within 20 s.
+func chase(t *testing.T, gap, replay time.Duration) {
+	const instructions = 60
+	c := newCluster(t, 4, keeping)
+	servers, returning := c.nodes[1:3], c.nodes[3]
+	c.nodes[0].stop()
+	c.run(time.Second)
+	returning.arrived = map[chain.Hash]*mempool.Batch{}
+	returning.price = func(j job.Job) time.Duration {
+		if j.Lane == job.Ledger {
+			return j.Cost / instructionCost * replay / instructions
+		}
+		return min(j.Cost, 2*proofCost) // A listing is priced for sixteen blocks, and brings two.
+	}
+	extend := func() {
+		c.extend(transfers(instructions))
+		for _, data := range c.batches[len(c.batches)-1] {
+			batch := must.Get(mempool.Decode(data))
+			returning.arrived[batch.Digest] = batch
+		}
+		c.extend(nil)
+		c.follow(len(c.finals), servers...)
+	}
+	extend()
+	for began := c.now; c.now.Sub(began) < 20*time.Second; {
+		extend()
+		c.reach(returning)
+		if c.runUntil(gap, func() bool { return returning.height() == uint64(len(c.finals)) && !returning.Active() }) {
+			return
+		}
+	}
+	must.Succeed(t, returning.failure)
+	t.Errorf("it is still chasing the chain, and has worked for %v of 20s", returning.busy)
+}
+
+func TestARelayCatchesUpWithBlocksThatComeFasterThanItsInquiries(t *testing.T) {
+	chase(t, 400*time.Millisecond, 200*time.Millisecond)
+}
+
+func TestARelayCatchesUpThoughARoundTripAndAReplayTakeLongerThanABlock(t *testing.T) {
+	if openbug.Fails(t, 1272, "still chasing") {
+		return
+	}
+	chase(t, 400*time.Millisecond, 300*time.Millisecond)
+}
