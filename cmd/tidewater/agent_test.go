@@ -148,7 +148,8 @@ func lockedSide(n int, seller, buyer, quantity, amount uint64) *instruction.Inst
 	return in
 }
 
-// instruct sends both sides, and returns a channel that is closed once the bonds are locked or the trade has ended.
+// instruct sends both sides, and returns a channel that is closed once the bonds are locked or the trade has ended. If the buyer
+// can pay, it also waits for the payment to start, which a suspension could otherwise still prevent.
 func (s *outsideSale) instruct(ctx context.Context, n int, side *instruction.Instruction, ended *sync.WaitGroup) <-chan struct{} {
 	started, other := make(chan struct{}), *side
 	start := sync.OnceFunc(func() { close(started) })
@@ -174,7 +175,7 @@ func (s *outsideSale) instruct(ctx context.Context, n int, side *instruction.Ins
 		}
 		ended.Done()
 	}, client.SignWith(s.bonds.signer(2)), client.OnStep(func(step receipt.Step) {
-		if step.Outcome == instruction.Locked || step.Outcome == instruction.BeingPaid {
+		if (step.Outcome == instruction.Locked && side.Lock.Amount > tooMuch) || step.Outcome == instruction.BeingPaid {
 			start()
 		}
 	})))
@@ -204,7 +205,7 @@ func (s *outsideSale) play(order []string) {
 		fmt.Fprintln(s.cash.commands, "pause 0")
 	}
 	for i, event := range append(order, "") {
-		paid, refused := s.instruct(ctx, s.trades+1, sides[2*i], &ended), s.instruct(ctx, s.trades+2, sides[2*i+1], &ended)
+		refused, paid := s.instruct(ctx, s.trades+1, sides[2*i], &ended), s.instruct(ctx, s.trades+2, sides[2*i+1], &ended)
 		if s.trades += 2; i == 0 {
 			_, _ = <-paid, <-refused
 			s.checkLocked(ctx)

@@ -7,3 +7,5 @@
 **Fix.** The seller cancels a side whose other has been refused. Every trade must still end, and be settled if and only if it was paid.
 
 **Left.** The test also wants one delivery for each order. With only those that begin with the suspension, the second network's connector got 5 or 6 of 9 in each of three runs, probably since the suspension came before the payment started. The usual run gives that connector another order.
+
+**A second race.** The test's guard wants one paid trade in each order. But a stall could begin before the first trade's `START_PAYMENT` was final, and the suspension then rightly refused it. The test now waits for that trade to be `being paid`. The unpayable one beside it still meets the events as soon as it is locked, and the later ones at any step.
