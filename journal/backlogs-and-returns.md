@@ -60,3 +60,26 @@ More witnesses would not do, since a batcher hears only from forwarders, and fin
 - **Busy clients had up to 110 links.** A repeat with a retired table's receipt reads a page of the history, and each such read first asked a third of stake for the head. It never needed that.
 - **443 new keys need 28 changes, and over three minutes.** Each change holds a desk's receipts up for about 45 ms of its own work. With 64 keys in a change there would be 7, but each would cost every leaf four times as much at once. We left it at 16: see [bug 1260](bugs/bug-1260-new-keys-take-minutes.md).
 - **The new version never came into force, and we first blamed those keys.** But tracks take turns, so a version is proposed after one change of keys at most, which `TestAVersionDoesNotWaitForAQueueOfNewKeys` now shows. The operator's log says that the request was never accepted, since no node served its client. That client's last failure was a committee "short of a quorum", which is how another chain's block looks, and the run recorded no table at all. So it had most likely met [bug 1116](bugs/bug-1116-bans-before-the-first-block.md), and the run says nothing of an upgrade during a drop.
+
+## Does the busiest member wait longer?
+
+On a full-size peak day its median was 2.98 s, and the others' 2.3 s. We suspected the holds above. But it sends four fifths of its rows in the peaks, which are also when stake drops out, and the others send under half of theirs then. And its host took 1.8 of its machine's 8 cores.
+
+| Immediate rows that were sent in the peaks | p50 | p99 |
+|---|---|---|
+| The busiest member | 3.11 s | 5.35 s |
+| Others on its machine | 2.82 s | 5.31 s |
+| Others on the two machines that were not robbed | 2.68 s | 4.52 to 4.54 s |
+
+So the p99 goes with the machine. In two other runs its machine was hardly robbed, and that machine's median in the peaks was 0.07 and 0.13 s above those of others that were not.
+
+What is left is the reading of its tail. It has about 23,000 receipts in a block, which come in pages one after another. In the median block the first large envelope was answered 0.16 s after a relay had shown the block, and the last after 0.44 s. At worst that took 1.5 s. Its client also asks about ten other tails at that moment, since the bench has it stand in for others' steps of chains.
+
+We played the day's first 24 s on 7 validators and 16 cores, with no faults and the builds in turn.
+
+| In the peak, three runs each | Its p50 | Others' p50 | Its p99 |
+|---|---|---|---|
+| `2adf9fcb` | 1.88, 1.79, 1.71 s | 1.70, 1.64, 1.63 s | 2.84, 2.70, 2.64 s |
+| With this page's changes | 1.78, 1.77, 1.70 s | 1.63, 1.62, 1.58 s | 2.71, 2.72, 2.73 s |
+
+We changed nothing. To read a block's pages from several relays at once, or to verify them side by side, could save at most 0.15 to 0.3 s of its median. The day's one late row is [bug 1285](bugs/bug-1285-a-first-uuid-can-wait-for-its-history.md).
