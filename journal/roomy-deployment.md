@@ -29,3 +29,21 @@ One of the first set's three desk machines lost up to six of its eight cores to 
 - Three more runs began after their start time, and show nothing. Copying the program to five sick machines held up the command for all.
 
 So give each run a seed of its own, copy the programs before choosing a start time, and read each desk machine's stolen time after the first run. These mistakes cost about half of the 500 core-hours used.
+
+## The standard deployment, after the changes
+
+The question was whether the changes for short blocks, overloads and returns had cost the 2 s days anything, and whether the breach keeps 10 s. No roomy cluster could be had. These ran in this order on one set of Zen 3 machines, with workload seed 9103 and 2 s blocks. The new build is `46a5fa34`, which lacks only the fixes of bugs 1270 and 1271.
+
+| Report | Build | p99 around the worst fault | Worst wait | Late rows | The last relay is back |
+|---|---|---|---|---|---|
+| `peak-day-35` | New | 5.44 s | 14.0 s | 1 (bug 1285) | 15 s |
+| `night-8` | New | 6.39 s | 9.16 s; the night took 21.6 s | 0 | 24 s |
+| `grey-day-9` | New | 6.82 s | 7.42 s | 0 | 21 s |
+| `peak-day-36` | `2adf9fcb` | 6.97 s | 9.02 s | 0 | 30 s |
+| `peak-day-37` | New | 4.45 s | 6.01 s | 0 | 28 s |
+
+No outcome was wrong. In `peak-day-35` the busiest member's machine had 1.8 cores stolen.
+
+**These miss targets that `51b39c4d` met, and we first suspected a regression.** But `2adf9fcb`, which is nearly that build, takes 6.97 s here against 3.58 s there. So those machines were quicker, and our margin was none. The new build's ledger nodes take 0.24 core against 0.30, which is 16 µs a row. We played no such control for the night or the grey day.
+
+**The breach has late rows, and no report.** While 20% lied, all three desk machines logged waits of 11.8 to 12.4 s (bug 1063). After that none logged over 9 s, and every row was answered. The keys were still changing after 320 s (bug 1260), so we stopped the run, and `tidelab report` did not finish in the 230 s that we gave it. So it is not audited, and we did not see whether the new version came into force. The black start and the lost region were not played again.
