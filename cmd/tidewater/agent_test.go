@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -74,6 +75,7 @@ type outsideSale struct {
 	bonds, cash         *runningDevnet
 	agent               *exec.Cmd
 	trades, orders      int
+	isAgentFrozen       bool
 
 	mutex   sync.Mutex
 	endings map[int]instruction.Outcome
@@ -149,10 +151,10 @@ func lockedSide(n int, seller, buyer, quantity, amount uint64) *instruction.Inst
 }
 
 // instruct sends both sides, and returns a channel that is closed once the bonds are locked or the trade has ended. If the buyer
-// can pay, it also waits for the payment to start, which a suspension could otherwise still prevent.
+// can pay and the agent runs, it also waits for the payment to start, which a suspension could otherwise still prevent.
 func (s *outsideSale) instruct(ctx context.Context, n int, side *instruction.Instruction, ended *sync.WaitGroup) <-chan struct{} {
 	started, other := make(chan struct{}), *side
-	start := sync.OnceFunc(func() { close(started) })
+	start, isLockEnough := sync.OnceFunc(func() { close(started) }), side.Lock.Amount > tooMuch || s.isAgentFrozen
 	other.Kind, other.Schedule.GiveUp = instruction.ReceiveFree, time.Now().Add(time.Hour).UnixMilli()
 	isRefused := make(chan bool, 1)
 	must.Succeed(s.T, s.bonds.SubmitForFirst(ctx, &other, func(r *receipt.Receipt, err error) {
@@ -175,7 +177,7 @@ func (s *outsideSale) instruct(ctx context.Context, n int, side *instruction.Ins
 		}
 		ended.Done()
 	}, client.SignWith(s.bonds.signer(2)), client.OnStep(func(step receipt.Step) {
-		if (step.Outcome == instruction.Locked && side.Lock.Amount > tooMuch) || step.Outcome == instruction.BeingPaid {
+		if (step.Outcome == instruction.Locked && isLockEnough) || step.Outcome == instruction.BeingPaid {
 			start()
 		}
 	})))
@@ -195,7 +197,7 @@ func (s *outsideSale) play(order []string) {
 	ctx, cancel := context.WithTimeout(s.Context(), 5*time.Minute)
 	defer cancel()
 	var sides []*instruction.Instruction
-	for n := s.trades + 1; len(sides) < 2*(len(order)+1); n++ {
+	for n := s.trades + 1; len(sides) < 2*(len(order)+2); n++ {
 		sides = append(sides, lockedSide(n, 2, 4, 10, uint64(n+n%2*tooMuch)))
 	}
 	must.Succeed(s.T, client.AskAgent(ctx, s.url, sides...))
@@ -209,6 +211,8 @@ func (s *outsideSale) play(order []string) {
 		if s.trades += 2; i == 0 {
 			_, _ = <-paid, <-refused
 			s.checkLocked(ctx)
+			s.lockBehindAFrozenAgent(ctx, sides[2], sides[3], &ended)
+			sides = sides[2:]
 		} else {
 			time.Sleep(time.Duration(s.trades%7) * 150 * time.Millisecond) // So that the events find them at different steps.
 		}
@@ -223,6 +227,10 @@ func (s *outsideSale) play(order []string) {
 		case "pay":
 			bank.Go(func() { s.pay(ctx) })
 		}
+		if s.isAgentFrozen && event != "kill" {
+			must.Succeed(s.T, s.agent.Process.Signal(syscall.SIGCONT))
+		}
+		s.isAgentFrozen = false
 	}
 	s.startAgent()
 	fmt.Fprintln(s.bonds.commands, "resume")
@@ -233,6 +241,15 @@ func (s *outsideSale) play(order []string) {
 	ended.Wait()
 	cancel()
 	bank.Wait()
+}
+
+// lockBehindAFrozenAgent has the first event meet two trades that are locked, and whose payments have not started.
+func (s *outsideSale) lockBehindAFrozenAgent(ctx context.Context, odd, even *instruction.Instruction, ended *sync.WaitGroup) {
+	must.Succeed(s.T, s.agent.Process.Signal(syscall.SIGSTOP))
+	s.isAgentFrozen = true
+	refused, payable := s.instruct(ctx, s.trades+1, odd, ended), s.instruct(ctx, s.trades+2, even, ended)
+	_, _ = <-refused, <-payable
+	s.trades += 2
 }
 
 // checkLocked has the seller try to spend one bond more than it has outside the lock.

@@ -8,4 +8,4 @@
 
 **Left.** The test also wants one delivery for each order. With only those that begin with the suspension, the second network's connector got 5 or 6 of 9 in each of three runs, probably since the suspension came before the payment started. The usual run gives that connector another order.
 
-**A second race.** The test's guard wants one paid trade in each order. But a stall could begin before the first trade's `START_PAYMENT` was final, and the suspension then rightly refused it. The test now waits for that trade to be `being paid`. The unpayable one beside it still meets the events as soon as it is locked, and the later ones at any step.
+**A second race.** The test's guard wants one paid trade in each order. But a stall could begin before the first trade's `START_PAYMENT` was final, and the suspension then rightly refused it. The test now waits for that trade to be `being paid`. Another pair is locked while the agent is frozen, so that the first mishap still meets a payable lock whose payment has not started.

@@ -1,6 +1,7 @@
 package pace
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -55,8 +56,12 @@ func TestTheGapSettlesWhereTheMachineHasRoom(t *testing.T) {
 				return min(max(scale(perBlock, 1/(busy-load)), m.took), mostRest*m.took, longest)
 			}
 			m.play(20 * time.Second)
-			if gaps := m.play(80 * time.Second); slices.Min(gaps) < scale(gapFor(mostBusy), 0.85) || slices.Max(gaps) > scale(gapFor(leastBusy), 1.2) {
-				t.Errorf("%v a block beside %v: after 20 s the gaps are from %v to %v", perBlock, load, slices.Min(gaps), slices.Max(gaps))
+			m.messages = 0
+			rising, steps := m.play(80*time.Second), math.Ceil(math.Log(float64(gapFor(leastBusy))/float64(gapFor(mostBusy)))/math.Log(notable))
+			for i, gap := range rising {
+				if gap < scale(gapFor(mostBusy), 0.85) || gap > scale(gapFor(leastBusy), 1.2) || scale(gap, notable) < slices.Max(rising[:i+1]) || m.messages > 2+int(steps) {
+					t.Fatalf("%v a block beside %v: after 20 s it sends %d messages, and the gaps are %v", perBlock, load, m.messages, rising)
+				}
 			}
 			m.messages = 0
 			gaps := m.play(time.Minute)
