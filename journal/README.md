@@ -899,7 +899,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1061](bugs/bug-1061-a-slow-clock-witnessed-old-blocks.md) | a slow clock let the Go client trust a retired table's block | mended |
 | [1062](bugs/bug-1062-a-slow-validator-took-a-relay-for-a-stranger.md) | a very slow validator took a new relay for a stranger | **open** |
 | [1063](bugs/bug-1063-liars-make-rows-late-at-full-size.md) | rows are late while a fifth of stake lies and floods | **open** |
-| [1064](bugs/bug-1064-an-ambush-can-miss.md) | the lab's ambush can miss | **open** |
+| [1064](bugs/bug-1064-an-ambush-can-miss.md) | the lab's ambush could miss | mended |
 | [1070](bugs/bug-1070-put-off-blocks-hid-a-fork.md) | blocks that opening had put off could hide a fork | mended |
 | [1085](bugs/bug-1085-a-transfer-waited-for-tomorrows-trades.md) | a transfer waited for trades that were not due, and behind another member's | mended |
 | [1086](bugs/bug-1086-an-early-transfer-was-seen-too-late.md) | a transfer that went on before its turn could change a later trade's time or room | mended |

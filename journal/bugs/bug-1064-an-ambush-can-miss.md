@@ -1,5 +1,7 @@
-# Bug 1064: the lab's ambush can miss
+# Bug 1064: the lab's ambush could miss
 
-**Open.** `TestFourEquivocatorsOfTenReplaceABlockAndAreFoundOut` failed in 2 of 12 runs, since the attack failed. Both times one side ratified its twin, and the other ratified nothing at that height until the partition ended. No promise was broken. We suspect deputies or early closing, which the ambush predates, and have not traced it.
+`TestFourEquivocatorsOfTenReplaceABlockAndAreFoundOut` failed in 2 of 12 runs, since the attack failed. Both times one side ratified a twin, and the other nothing at that height. No promise was broken.
 
-The test now lays up to three ambushes, and goes on only if one was played in full and nothing was found. That is weaker than one that always succeeds, and so is the same trial with three equivocators. Mend the ambush, and take the loop out.
+**Cause,** by a model-run reading that fits both records. An equivocator sprang the ambush as the deputy of an honest proposer, so both twins went to that proposer's side.
+
+**Fix.** It springs only as the first proposer. We first let the test lay up to three ambushes, and took that back, since it could hide a missed fork. The test is unchanged.

@@ -106,13 +106,7 @@ func runSmall(t *testing.T, program string, trial trial) *result {
 
 // Three equivocators' failure shows nothing unless four would succeed, and be noticed.
 func TestFourEquivocatorsOfTenReplaceABlockAndAreFoundOut(t *testing.T) {
-	program := string(clitest.Build(t, "tidelab"))
-	r := runSmall(t, program, ambush(4))
-	// About one ambush in ten gets only one twin ratified (bug 1064). They get another only if nothing at all was found.
-	for tries := 1; tries < 3 && r.Violations == 0 && len(r.broken) == 0 && len(r.misses) == 0; tries++ {
-		t.Log("the ambush has replaced no block:", r.row())
-		r = runSmall(t, program, ambush(4))
-	}
+	r := runSmall(t, string(clitest.Build(t, "tidelab")), ambush(4))
 	if r.Violations == 0 || !slices.Contains(r.broken, "iteration-zero") {
 		t.Errorf("the bench found %q, and the audit %q: %s", r.Findings, r.broken, r.row())
 	}

@@ -63,7 +63,8 @@ func (e *equivocator) waits() bool {
 	return e.attack.allowsAmbush() && e.ambush.stage == lyingInWait
 }
 
-// springOn starts the ambush if a message is this equivocator's candidate for iteration 0.
+// springOn starts the ambush if a message is this equivocator's candidate for iteration 0, and not as a deputy:
+// campOfBlock would show both of a deputy's twins to the first proposer's side.
 func (e *equivocator) springOn(message overlay.Message) {
 	about, found := blockIn(message)
 	if carriesVotes(message) || !found {
@@ -72,7 +73,7 @@ func (e *equivocator) springOn(message overlay.Message) {
 	if e.ambush.earliest == 0 {
 		e.ambush.earliest = about.Height + settlingHeights
 	}
-	if about.Height >= e.ambush.earliest && about.Iteration == 0 && e.ownCandidateIn(message) != nil {
+	if about.Height >= e.ambush.earliest && about.Iteration == 0 && e.ownCandidateIn(message) != nil && e.network().Proposer(about.Height, 0) == e.self {
 		e.spring(about.Height)
 	}
 }
