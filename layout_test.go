@@ -35,6 +35,7 @@ const layers = `
 	devnet desk/governance
 	lab/sim lab/sim/cores lab/sim/costs lab/sim/pooled lab/sim/standin
 	lab/audit
+	lab/bench/spent
 	lab/steps
 	lab/bench/record lab/scenario
 	lab/adversary lab/next

@@ -174,6 +174,7 @@ func (r *run) play(ctx context.Context) {
 	}
 	recorders.Go(func() { r.sampleCosts(recording) })
 	recorders.Go(func() { r.sampleMachine(recording) })
+	recorders.Go(func() { r.tickMachine(recording) })
 	recorders.Go(func() { r.showProgress(recording) })
 	if r.desk != nil {
 		recorders.Go(func() { r.desk.playHostileObservers(recording) })

@@ -45,8 +45,8 @@ type Pair struct {
 	After map[timeline.Step]Spread `json:"after"`
 }
 
-// A Row is when a row was due and when it was answered, on the workload's clock.
-type Row struct{ Due, Answered int64 }
+// A Row is when a row was due, was sent and was answered, on the workload's clock.
+type Row struct{ Due, Sent, Answered int64 }
 
 type sample struct {
 	value  int64
@@ -113,8 +113,7 @@ func newPair(samples map[timeline.Step][]sample, rows []Row) Pair {
 	for step, reached := range samples {
 		pair.After[step] = spreadOf(reached, 0.9)
 	}
-	// A later row with this height is a retry.
-	rows = slices.DeleteFunc(rows, func(row Row) bool { return row.Due > pair.Opened+pair.After[timeline.Validated].Median })
+	rows = slices.DeleteFunc(slices.Clone(rows), pair.IsRetry)
 	if pair.Rows = len(rows); len(rows) > 0 {
 		ages, answers := make([]sample, len(rows)), make([]sample, len(rows))
 		for index, row := range rows {
@@ -124,6 +123,9 @@ func newPair(samples map[timeline.Step][]sample, rows []Row) Pair {
 	}
 	return pair
 }
+
+// IsRetry reports whether a row that was answered with the pair's height was due too late to be in its block.
+func (p Pair) IsRetry(row Row) bool { return row.Due > p.Opened+p.After[timeline.Validated].Median }
 
 func writeLine(out io.Writer, label string, cell func(timeline.Step) string) {
 	var line strings.Builder

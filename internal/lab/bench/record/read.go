@@ -32,6 +32,7 @@ type Record struct {
 	Events       []Event
 	Samples      []Sample
 	Machines     []MachineSample
+	Ticks        []Tick
 	Timelines    []Timeline
 }
 
@@ -100,6 +101,7 @@ func (r *Record) add(dir string) error {
 		readStream(dir, eventsFile, &r.Events),
 		readStream(dir, samplesFile, &r.Samples),
 		readStream(dir, machineFile, &r.Machines),
+		readStream(dir, ticksFile, &r.Ticks),
 		readStream(dir, timelinesFile, &r.Timelines),
 	)
 }

@@ -33,6 +33,7 @@ const (
 	eventsFile       = "events.jsonl.gz"
 	samplesFile      = "samples.jsonl.gz"
 	machineFile      = "machine.jsonl.gz"
+	ticksFile        = "ticks.jsonl.gz"
 	tablesFile       = "tables.jsonl.gz"
 	tracesFile       = "traces.jsonl.gz"
 	timelinesFile    = "timelines.jsonl.gz"

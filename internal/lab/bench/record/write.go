@@ -29,6 +29,7 @@ type Writer struct {
 	Events       Stream[Event]
 	Samples      Stream[Sample]
 	Machine      Stream[MachineSample]
+	Ticks        Stream[Tick]
 	Logs         Stream[Log]
 	Timelines    Stream[Timeline]
 	Tables       Stream[Table]
@@ -50,7 +51,7 @@ func (w *Writer) streams() map[string]flusher {
 		answersFile: &w.Answers, buyersFile: &w.Buyers, endingsFile: &w.Endings,
 		stepsFile: &w.Steps, receiptsFile: &w.Receipts, statementsFile: &w.Statements,
 		observationsFile: &w.Observations, eventsFile: &w.Events, samplesFile: &w.Samples, logsFile: &w.Logs, tablesFile: &w.Tables,
-		timelinesFile: &w.Timelines, tracesFile: &w.Traces, machineFile: &w.Machine,
+		timelinesFile: &w.Timelines, tracesFile: &w.Traces, machineFile: &w.Machine, ticksFile: &w.Ticks,
 	}
 }
 

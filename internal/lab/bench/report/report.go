@@ -9,6 +9,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/devnet/workload"
 	"github.com/tidewater-clearing/tidewater/internal/lab/audit"
 	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
+	"github.com/tidewater-clearing/tidewater/internal/lab/bench/spent"
 	"github.com/tidewater-clearing/tidewater/internal/lab/steps"
 )
 
@@ -76,6 +77,8 @@ type Summary struct {
 	Changes []Change `json:"changes"`
 	// Pairs has the steps of each block of transfers and its closing block.
 	Pairs []steps.Pair `json:"pairs,omitempty"`
+	// TimeSpent says where the time went: first in the whole run, and then in each part of it.
+	TimeSpent []spent.Period `json:"time_spent,omitempty"`
 }
 
 // Report is a workload and what became of it.
