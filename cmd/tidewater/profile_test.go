@@ -24,6 +24,9 @@ func TestAProfileFillsInOnlyWhatTheCommandLineLeavesOpen(t *testing.T) {
 			t.Errorf("%s: got %s", line, got)
 		}
 	}
+	if _, err := parseProfile([]byte("```toml"), ""); err == nil || !strings.HasPrefix(err.Error(), "line 1: toml: invalid") {
+		t.Errorf("a line that has no setting gives %v", err)
+	}
 	if _, err := parseProfile([]byte("kee = 'x'"), ""); err == nil || err.Error() != "kee: no such setting" {
 		t.Errorf("a mistyped setting gave %v", err)
 	}

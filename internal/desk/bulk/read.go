@@ -108,6 +108,15 @@ func format() csvfile.Format {
 	return f
 }
 
+// amountOf reads an amount by its currency's decimals, so it blames a misspelt currency first.
+func amountOf(row *csvfile.Row, column, currencyColumn string) string {
+	currency := strings.ToUpper(row.Trimmed(currencyColumn))
+	if currency != "" && instruction.CheckCurrency(currency) != nil {
+		row.Fail(currencyColumn, "is not three letters, such as EUR")
+	}
+	return row.Number(column, instruction.Decimals(currency))
+}
+
 // fieldsOf returns a row's fields that are not empty, spelt as in a draft.
 func fieldsOf(row *csvfile.Row) map[string]string {
 	fields := map[string]string{}
@@ -116,9 +125,9 @@ func fieldsOf(row *csvfile.Row) map[string]string {
 		case "quantity":
 			text = row.Number(column, 0)
 		case "amount", "closing_amount":
-			text = row.Number(column, instruction.Decimals(strings.ToUpper(row.Trimmed("currency"))))
+			text = amountOf(row, column, "currency")
 		case "outside_amount":
-			text = row.Number(column, instruction.Decimals(strings.ToUpper(row.Trimmed("outside_currency"))))
+			text = amountOf(row, column, "outside_currency")
 		case "trade_date", drafts.SettlementDate, drafts.RecordDate, drafts.ClosingDate, "maturity", "date", "give_up":
 			text = row.Date(column)
 		case "wait", "hold", "partial", "unsolicited", "no_claims", "link_colleague", "closing_leg":

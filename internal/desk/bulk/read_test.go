@@ -26,6 +26,7 @@ func TestEveryBadLineIsNamed(t *testing.T) {
 		{"FOP,e", "line 8: it has 2 fields, and the header 10"},
 		{"GIFT,f,,,,,,,,", `line 9: kind: "GIFT" is not a kind of instruction`},
 		{"FOP,2.02701E+11,1,0,2,0,US0378331005,5,,", `line 10: ref: "2.02701E+11" is a number that a spreadsheet has rounded; import the column as text`},
+		{"PAY,g,1,0,2,0,,,USD.,12.50", `line 11: currency: "USD." is not three letters, such as EUR`},
 	} {
 		file, want = file+bad[0]+"\n", want+bad[1]+"\n"
 	}

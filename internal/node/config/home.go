@@ -196,7 +196,10 @@ func DecodeTOML(text []byte, into any) error {
 	}
 	if malformed, ok := errors.AsType[*toml.DecodeError](err); ok {
 		line, _ := malformed.Position()
-		return fmt.Errorf("line %d: %s: %w", line, strings.Join(malformed.Key(), "."), err)
+		if key := malformed.Key(); len(key) > 0 {
+			err = fmt.Errorf("%s: %w", strings.Join(key, "."), err)
+		}
+		return fmt.Errorf("line %d: %w", line, err)
 	}
 	return err
 }
