@@ -33,6 +33,7 @@ func checkResults(t *testing.T, dir string, faults int) {
 			Packets float64 `json:"packets_per_s"`
 		}
 		Crashed []int
+		Changes []struct{}
 		Faults  []struct {
 			VotingAfter struct{ Unknown int } `json:"voting_after"`
 		}
@@ -58,7 +59,7 @@ func checkResults(t *testing.T, dir string, faults int) {
 	}
 	verify := clitest.Build(t, "tidewater").Command(t, dir, append([]string{"verify", "--quiet", "--genesis", "out/receipts/genesis.json"}, receipts...)...)
 	// Those of a table that has retired since have a status of their own.
-	if output, err := verify.CombinedOutput(); err != nil && verify.ProcessState.ExitCode() != int(cli.Unreliable) {
+	if output, err := verify.CombinedOutput(); err != nil && (len(summary.Changes) == 0 || verify.ProcessState.ExitCode() != int(cli.Unreliable)) {
 		t.Errorf("%v\n%s", err, output)
 	}
 }

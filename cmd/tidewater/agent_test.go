@@ -143,8 +143,10 @@ func (s *outsideSale) startAgent() {
 	s.url = regexp.MustCompile(`http://[0-9.:]+`).FindString(startLogged(s.T, s.agent, s.dir+"/agent.log", "serving"))
 }
 
+func refOfSale(n int) string { return fmt.Sprintf("T-%06d", n) }
+
 func lockedSide(n int, seller, buyer, quantity, amount uint64) *instruction.Instruction {
-	in := &instruction.Instruction{Kind: instruction.DeliverFree, Ref: fmt.Sprintf("T-%06d", n), From: instruction.Account{Member: seller, ID: "1"},
+	in := &instruction.Instruction{Kind: instruction.DeliverFree, Ref: refOfSale(n), From: instruction.Account{Member: seller, ID: "1"},
 		To: instruction.Account{Member: buyer, ID: "1"}, ISIN: devnetBond, Quantity: quantity, Lock: &instruction.Lock{Agent: 3, Currency: "USD", Amount: amount}}
 	in.Schedule.Matching.CommonRef = in.Ref
 	return in
@@ -202,6 +204,7 @@ func (s *outsideSale) play(order []string) {
 	}
 	must.Succeed(s.T, client.AskAgent(ctx, s.url, sides...))
 	var ended, bank sync.WaitGroup
+	var barred int // A payable trade that the suspension has reached before its agent.
 	if s.orders++; s.cash != nil {
 		must.Get(s.cash.Positions(ctx, s.cash.signer(4))) // A network that has never moved tells the agent nothing.
 		fmt.Fprintln(s.cash.commands, "pause 0")
@@ -223,7 +226,12 @@ func (s *outsideSale) play(order []string) {
 			must.Succeed(s.T, s.agent.Process.Kill())
 			s.agent.Wait()
 		case "suspend":
-			s.govern(instruction.Suspend, &ended)
+			var suspended sync.WaitGroup
+			s.govern(instruction.Suspend, &suspended)
+			if ended.Go(suspended.Wait); s.isAgentFrozen {
+				suspended.Wait()
+				barred = s.trades
+			}
 		case "pay":
 			bank.Go(func() { s.pay(ctx) })
 		}
@@ -236,6 +244,9 @@ func (s *outsideSale) play(order []string) {
 	fmt.Fprintln(s.bonds.commands, "resume")
 	if ended.Wait(); ctx.Err() != nil {
 		s.Fatalf("after %v, only %d of %d trades have ended:\n%s", order, len(s.endings), s.trades, must.Get(os.ReadFile(s.dir+"/agent.log")))
+	}
+	if barred != 0 {
+		s.checkBarred(ctx, barred)
 	}
 	s.govern(instruction.Reinstate, &ended)
 	ended.Wait()
@@ -250,6 +261,22 @@ func (s *outsideSale) lockBehindAFrozenAgent(ctx context.Context, odd, even *ins
 	refused, payable := s.instruct(ctx, s.trades+1, odd, ended), s.instruct(ctx, s.trades+2, even, ended)
 	_, _ = <-refused, <-payable
 	s.trades += 2
+}
+
+// checkBarred wants the ledger to have refused the start of a trade's payment, and the seller to have its bonds back.
+func (s *outsideSale) checkBarred(ctx context.Context, n int) {
+	var starts []instruction.Outcome
+	must.Succeed(s.T, s.bonds.Feed(ctx, s.bonds.signer(3), client.FeedRequest{}, func(page *receipt.FeedPage) error {
+		for _, o := range page.Outcomes {
+			if o.Instruction.Kind == instruction.StartPayment && o.Instruction.Target == refOfSale(n) {
+				starts = append(starts, o.Outcome)
+			}
+		}
+		return nil
+	}))
+	if !slices.Equal(starts, []instruction.Outcome{instruction.MemberSuspended}) || s.endings[n] != instruction.Returned {
+		s.Errorf("after the suspension, the start of trade %d is %v, and its ending %v", n, starts, s.endings[n])
+	}
 }
 
 // checkLocked has the seller try to spend one bond more than it has outside the lock.

@@ -5,6 +5,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -80,4 +81,25 @@ func TestARelayThatReturnsAloneReplaysTheBlocksThatItPutOff(t *testing.T) {
 		t.Fatal("it put no blocks off")
 	}
 	expect(t, w, promisedWait, "the chain goes on", func() bool { return w.judge.highest > highest+2 })
+}
+
+func TestTheJudgeFailsABlockOfAnotherChainThatWasPutOff(t *testing.T) {
+	parameters := withRelays(4)
+	parameters.CheckpointInterval = 32
+	w := unstarted(t, parameters, 100, 100, 100, 100)
+	w.mostReplayed = 1
+	w.warmUp()
+	expect(t, w, 2*time.Minute, "blocks follow a checkpoint", func() bool { return w.judge.highest >= 56 })
+	restore := cutPowerToAll(w)
+	w.run(15 * time.Second)
+	other := w.judge.final[50]
+	other.Time++
+	w.judge.final[50] = other
+	for _, m := range w.machines {
+		m.harmed = true // That excuses a height which falls, and nothing more.
+	}
+	restore()
+	if w.run(promisedWait); w.failure == nil || !strings.Contains(w.failure.Error(), "has put off a block at height 50") {
+		t.Errorf("the judge says: %v", w.failure)
+	}
 }

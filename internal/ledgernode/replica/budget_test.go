@@ -15,7 +15,7 @@ func TestOnlyTheClosingBlockOfAProposedBlockHasALargeBudget(t *testing.T) {
 	v := newWorld(t).validator()
 	v.ledger.Limits.Budget = 400_000
 	var trades [][]byte
-	for i := range 400 {
+	for i := range 1000 {
 		in := transfer(fmt.Sprint(i))
 		in.Schedule = instruction.Schedule{Hold: true, GiveUp: int64(v.Final().Time) + 60_000}
 		trades = append(trades, ledgertest.Body(in, nil))
@@ -29,8 +29,17 @@ func TestOnlyTheClosingBlockOfAProposedBlockHasALargeBudget(t *testing.T) {
 		must.Do(v.apply(empty))
 		return must.Get(v.Outcomes(empty.Height)).Len()
 	}
-	emergency, itsClosing, proposed, whole := lapsedIn(chain.WaveLength-1), lapsedIn(chain.WaveLength-1), lapsedIn(0), lapsedIn(0)
-	if most := max(emergency, itsClosing, proposed); most == 0 || whole < 3*most {
-		t.Errorf("the four blocks lapsed %d, %d, %d and %d trades", emergency, itsClosing, proposed, whole)
+	expectClosingToDo := func(timesAsMuch int) {
+		emergency, itsClosing, proposed, whole := lapsedIn(chain.WaveLength-1), lapsedIn(chain.WaveLength-1), lapsedIn(0), lapsedIn(0)
+		if most := max(emergency, itsClosing, proposed); most == 0 || whole < timesAsMuch*most {
+			t.Errorf("the four blocks lapsed %d, %d, %d and %d trades", emergency, itsClosing, proposed, whole)
+		}
 	}
+	expectClosingToDo(3) // A backlog begins with a quarter of the budget, and quick pairs make it whole.
+	for range 4 {
+		later += 100
+		lapsedIn(0)
+		lapsedIn(0)
+	}
+	expectClosingToDo(10)
 }
