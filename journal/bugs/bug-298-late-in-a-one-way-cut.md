@@ -27,3 +27,5 @@ It is older than the client's new rules for overload. We played the first 14 s o
 **Cost.** Desks hear a little later that a batch is replicated, and on full cores they send more copies.
 
 **Test.** `TestRelaysThatOnlyEachOtherHearCallNothingReplicated`. On full cores such a cut still costs over 10 s: `TestRowsAreOnTimeOnBusyCoresAsAOneWayCutBegins` is expected to fail. Its cause may not be this one. `scripts/promises/play.py desks-forgotten DIR --seed 544995 --validators 18 --clients 6` plays it.
+
+Nodes have become cheaper since, and the test's load no longer filled its cores: its worst wait was 8.7 s. So it now weighs a row as 31, not 18, and a row waits 11.2 s.

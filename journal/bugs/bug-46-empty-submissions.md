@@ -35,6 +35,8 @@ We suspect streams that have proved no member when a backlog reaches them. So th
 
 So it takes an eighth of today's budget. But desks' handshakes and queries are paid from it too, and would be held to about 40 and 225 a second, just when an outage sends every desk to new relays. Left to try is a budget that shrinks on full cores, and only for addresses that have never proved a member.
 
+Nodes have become cheaper since, and the marked test's load no longer filled its cores: its worst wait was 5.0 s. So it now weighs a row as 31, not 18, and a row waits 10.2 s.
+
 **Cost.** A node serves at most about 1,800 calls a second that bring no new instruction, and 30 MB of their answers. It makes at most 330 handshakes a second, whatever they bring, which bounds the calls of all TypeScript clients with `pinnedPost` together. A desk has 1,000 instructions a second rejected, with no credit for the first 2,048. New connections wait behind a stranger's at the same address, for up to 3 s.
 
 **Test.** For what is open, `TestRowsAreOnTimeOnBusyCoresWhileStrangersFloodEveryRelay`. For the rest, `TestEveryRelayOfThePoolIsShownAMembersSignature`, `TestShowingManyMembersGetsAnAddressNoMoreTurns`, `TestShowingManyMembersGetsAnAddressNoMoreMemory`, `TestReflectionIsRationedThoughItsQuestionsHaveAllArrived`, `TestAnObserversPermitProvesItsMember`, `TestManyConnectionsGetAnAddressNoMoreRefusals`, `TestFramesAreRationedForTheWholeNode`, `TestHandshakesAreRationedForTheWholeNode`, `TestADeskThatHasProvedAMemberWaitsForNoStrangersConnections`, `TestADeskWaitsForFewOfTheForgeriesFromItsAddress`, `TestAStrangerWithEveryPlaceShutsOutNoDeskAtItsAddress`, `TestOneCallAtATimeIsAtThePoolAndItSeesNoPlaceholders`, `TestSubmissionsOfNothingButPlaceholdersSlowTheirConnection`, `TestRefusedSubmissionsAreSlowedThoughTheyHaveAllArrived`, `TestAPlaceholderTakesLittleMemory`

@@ -6,4 +6,6 @@
 
 **Cause.** Traced at `76608ced`, and `refs_kept` is not it. The archive had skipped from height 9 to a checkpoint at 304, and was still repairing: four blocks a second, with one pause of 15 s. It had had that block for only 1.4 s, and 12 heights were missing yet. Its index goes back over repaired blocks only after a pass, and the places in memory are read from the newest down, so both waited for those. The fault is that 295 small blocks took over 90 s. Why is not traced, and no fix was tried.
 
-**Test.** `TestAForgetfulRelayFindsEveryReceiptWhoseBlockItHas` fails at `76608ced`. Its seed has gone another way since, so it no longer shows the bug. It must still break no other promise.
+**Test.** `TestAnArchiveAnswersARetryFromARepairedBlockThoughALaterOneIsMissing` is expected to fail. It shows the answer, and not the slow repair. A missing block hides only those below it, which might yet prove false.
+
+`TestAForgetfulRelayFindsEveryReceiptWhoseBlockItHas` fails at `76608ced`. Its seed has gone another way since, so it no longer shows the bug. It must still break no other promise.

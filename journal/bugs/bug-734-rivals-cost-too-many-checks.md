@@ -8,4 +8,6 @@
 
 Either the validator should skip to the newest certificate that waits for it, or the judge should charge a held packet as of its arrival. The second changes a limit of a fault test, so it needs someone else's check. Neither was tried.
 
-**Test.** `TestRivalBlocksCostNoMoreChecksThanTheBudget` fails at `76608ced`. Its seed has gone another way since, so it no longer shows the bug. It must still break no other promise.
+A relay of four that is frozen for 80 s shows it with the default parameters and no other fault. With 250 ms blocks 30 s do. Among seven validators, such a relay also sent so much after 40 s that another left it unread for 31 ms.
+
+**Test.** `TestAValidatorThatWasFrozenKeepsToItsBudget` is expected to fail. `TestRivalBlocksCostNoMoreChecksThanTheBudget` fails at `76608ced`. Its seed has gone another way since, so it no longer shows the bug. It must still break no other promise.

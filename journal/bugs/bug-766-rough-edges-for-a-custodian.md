@@ -11,4 +11,4 @@
 - No command lists or closes accounts.
 - `pay` carries no remittance reference but the sender's ref.
 
-**Test.** None for what is left.
+**Test.** None can show what is left, since there is no command or flag to call. `tidewater --help` and `tidewater pay --help` show what there is.

@@ -4,4 +4,4 @@
 
 **Suspected cause.** A client connects to up to sixteen relays, and a relay takes 1,024 connections. So on a small network every client takes a place at every relay. It is not shown, since that test's clients shared one address and had full cores.
 
-**Test.** None yet.
+**Test.** `TestARelayHasRoomForOverAThousandDesks` is expected to fail. It shows only the cause: a relay refuses the 1,025th desk, though each has an address of its own and has proved a member. Nobody has run that many clients.

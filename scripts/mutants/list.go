@@ -443,7 +443,7 @@ var mutants = []mutant{
 	{"a validated block's ticket is not checked", consensus + "/blocks.go",
 		`return v.network.VerifyTicket(block)`, `return true`, []string{overlay, sim}},
 	{"signatures whose errors cancel pass as each signer's", bls + "/bls.go",
-		`rand.Read(weights)`, `rand.Read(weights[:1]); for i := range points { weights[8*i] = 1 }`, []string{bls}},
+		`rand.Read(weights)`, `rand.Read(weights[:1]); for i := range count { weights[8*i] = 1 }`, []string{bls}},
 	{"a signature outside the subgroup passes in a verification batch", bls + "/bls.go",
 		`!isSoundSignature(&points[i])`, `i < 0`, []string{bls}},
 	{"a vote names no chain", chain + "/network.go",

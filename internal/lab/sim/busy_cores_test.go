@@ -14,7 +14,7 @@ import (
 func onBusyCores(faults ...workload.Fault) Play {
 	play := playOf(20, 12*time.Second, faults...)
 	play.Parameters, play.Deployment = withRelays(20), Deployment{Computers: 1, Cores: 4, Slowness: 1.5, Spread: 1}
-	play.Costs.Weigh(18)
+	play.Costs.Weigh(31)
 	return play
 }
 

@@ -3,9 +3,11 @@ package sim
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 // A seed goes another way whenever the nodes send other messages, so it may no longer reach its open bug. It must break
@@ -28,4 +30,16 @@ func TestRivalBlocksCostNoMoreChecksThanTheBudget(t *testing.T) {
 	t.Parallel()
 	_, err := Options{Version: genesis.Version3, Liars: true, Schedules: true, Rivals: true}.Run(796136003911)
 	expectNothingBut(t, 734, "over its budget of signature checks", err)
+}
+
+func TestAValidatorThatWasFrozenKeepsToItsBudget(t *testing.T) {
+	if openbug.Fails(t, 734, "over its budget of signature checks") {
+		return
+	}
+	w := running(t, 4, 1, 1, 1, 1)
+	resume := w.machines[0].pause()
+	w.run(2 * time.Minute)
+	resume()
+	w.run(promisedWait)
+	must.Succeed(t, w.failure)
 }

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"net/netip"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -60,6 +61,25 @@ func TestAStrangerThatKeepsDiallingShutsOutNoNewcomerAtItsAddress(t *testing.T) 
 		l := newConnectionLimiter(maxConnections)
 		if keepKnocking(l, time.Minute, false); knock(l) == nil {
 			t.Error("the newcomer is refused")
+		}
+	})
+}
+
+// Where there are up to 16 relays, every client keeps a connection to each.
+func TestARelayHasRoomForOverAThousandDesks(t *testing.T) {
+	if openbug.Fails(t, 769, "desk 1025 is refused") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		l := newConnectionLimiter(maxConnections)
+		for desk := 1; desk <= 1100; desk++ {
+			time.Sleep(time.Second)
+			c := &connection{openedAt: time.Now(), hangUp: func() error { t.Error("a desk is closed"); return nil }}
+			c.address = netip.PrefixFrom(netip.AddrFrom4([4]byte{10, 0, byte(desk >> 8), byte(desk)}), 32)
+			if c.counted = l.claim(c); !c.counted.grow(1) {
+				t.Fatalf("desk %d is refused", desk)
+			}
+			c.prove(uint64(1 + desk%180))
 		}
 	})
 }
