@@ -29,7 +29,8 @@ type run struct {
 	// past is the height that the chain had before the load began, if the network had run before. Otherwise it is 0.
 	past uint64
 	// stated is the highest height of any statement.
-	stated uint64
+	stated  uint64
+	lastRow millis
 	// lastEnding is the time by which every row that the run waits for should have been tried for the last time.
 	lastEnding millis
 	nights     workload.Nights
@@ -71,7 +72,7 @@ type order struct {
 }
 
 func newRun(played *workload.Workload, recorded *record.Record, outside []workload.Fault) (r *run, err error) {
-	r = &run{workload: played, record: recorded, faults: slices.Concat(played.Faults, outside), lastEnding: played.LastEnding()}
+	r = &run{workload: played, record: recorded, faults: slices.Concat(played.Faults, outside), lastRow: played.LastRow(), lastEnding: played.LastEnding()}
 	if err := r.validate(); err != nil {
 		return nil, err
 	}

@@ -141,7 +141,7 @@ func (r *run) timeFor(asked, happened []handover) millis {
 // 70% of stake was connected both in the tables that vote and in the table that is asked for.
 func (r *run) ableFor(request handover) []span {
 	return r.timeline.spans(func(p period) bool {
-		return p.from < r.workload.LastRow() && isSeventyPercent(p.connected) && !p.partitioned && isSeventyPercent(shareIn(request.Stakes, p.counted))
+		return p.from < r.lastRow && isSeventyPercent(p.connected) && !p.partitioned && isSeventyPercent(shareIn(request.Stakes, p.counted))
 	})
 }
 
@@ -157,7 +157,7 @@ func (r *run) checkChangesHappen(t *Tally) {
 // ahead. Any change counts as movement, since others may go first. It follows the request until that is in force, or
 // until the next request, which may be merged with it.
 func (r *run) checkChangeMoves(t *Tally, asked []handover, place int, happened []handover) {
-	request, until := asked[place], r.workload.LastRow()
+	request, until := asked[place], r.lastRow
 	if place+1 < len(asked) {
 		until = min(until, asked[place+1].at)
 	}
@@ -224,7 +224,7 @@ func (r *run) checkLastChangeEnds(t *Tally, asked, happened []handover) {
 	}
 	allowed := r.timeFor(asked, happened)
 	begun := firstRoom(r.ableFor(last), last.at, allowed)
-	owed, done := begun != never && begun+allowed <= r.workload.LastRow(), r.isAsAsked(inForce, last.Stakes)
+	owed, done := begun != never && begun+allowed <= r.lastRow, r.isAsAsked(inForce, last.Stakes)
 	if len(asked) > 1 && (owed || done) && t.fails(!done) {
 		t.example("the stakes asked for at %s never took effect, though 70%% of both tables was connected from %s", seconds(last.at), seconds(begun))
 	}

@@ -200,11 +200,11 @@ func (r *run) play(ctx context.Context) {
 
 // linger keeps the run going while restarted validators have yet to vote again, until report.Grace after the last row's
 // ending. A machine that runs no desks can't tell when the desks are done, so it stays for as long as any of them may
-// need its validators.
+// need its validators. If changes of the table have kept it for longer, it gives the others time to read of the last.
 func (r *run) linger(ctx context.Context) {
 	end := r.lastEnding + report.Grace
 	if r.desk == nil {
-		r.sleepUntil(ctx, end+workload.MillisOf(r.statementTime()))
+		r.sleepUntil(ctx, max(end+workload.MillisOf(r.statementTime()), r.now()+workload.MillisOf(followInterval+queryTime)))
 	}
 	for r.now() < end && r.anyReturning() && r.sleepUntil(ctx, r.now()+100) == nil {
 	}
