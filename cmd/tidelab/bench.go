@@ -1,11 +1,13 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -123,13 +125,13 @@ func newReportCommand() *cobra.Command {
 
 func writeReport(command *cobra.Command, workloadDir, out string, records ...string) error {
 	defer bench.SpareMemory()()
-	played, err := workload.Read(workloadDir)
-	if err != nil {
-		return err
-	}
+	var played *workload.Workload
+	var unplayable error
+	var reading sync.WaitGroup
+	reading.Go(func() { played, unplayable = workload.Read(workloadDir) })
 	recorded, err := record.Read(records...)
-	if err != nil {
-		return err
+	if reading.Wait(); unplayable != nil || err != nil {
+		return cmp.Or(unplayable, err)
 	}
 	results, err := report.New(played, recorded)
 	if err != nil {

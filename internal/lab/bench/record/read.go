@@ -8,9 +8,11 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 
 	"github.com/klauspost/compress/gzip"
+	"golang.org/x/sync/errgroup"
 )
 
 // Record is one or more machines' records of a run, one after the other.
@@ -53,7 +55,7 @@ func Find(root string) (dirs []string, err error) {
 // Read gathers every record under the directories, which must all be of one run.
 func Read(roots ...string) (*Record, error) {
 	var whole Record
-	seen := map[string]bool{}
+	var all []string
 	for _, root := range roots {
 		dirs, err := Find(root)
 		if err != nil {
@@ -63,13 +65,16 @@ func Read(roots ...string) (*Record, error) {
 			return nil, fmt.Errorf("%s holds no record of a run", root)
 		}
 		for _, dir := range dirs {
-			if !seen[dir] {
+			if !slices.Contains(all, dir) {
 				if err := whole.add(dir); err != nil {
 					return nil, fmt.Errorf("%s: %w", dir, err)
 				}
+				all = append(all, dir)
 			}
-			seen[dir] = true
 		}
+	}
+	if err := whole.readStreams(all); err != nil {
+		return nil, err
 	}
 	return &whole, nil
 }
@@ -89,20 +94,24 @@ func (r *Record) add(dir string) error {
 	if text, _ := os.ReadFile(filepath.Join(dir, HandoversFile)); len(text) > len(r.Handovers) {
 		r.Handovers = text
 	}
+	return nil
+}
+
+func (r *Record) readStreams(dirs []string) error {
 	return errors.Join(
-		readStream(dir, tablesFile, &r.Tables),
-		readStream(dir, answersFile, &r.Answers),
-		readStream(dir, buyersFile, &r.Buyers),
-		readStream(dir, endingsFile, &r.Endings),
-		readStream(dir, stepsFile, &r.Steps),
-		readStream(dir, receiptsFile, &r.Receipts),
-		readStream(dir, statementsFile, &r.Statements),
-		readStream(dir, observationsFile, &r.Observations),
-		readStream(dir, eventsFile, &r.Events),
-		readStream(dir, samplesFile, &r.Samples),
-		readStream(dir, machineFile, &r.Machines),
-		readStream(dir, ticksFile, &r.Ticks),
-		readStream(dir, timelinesFile, &r.Timelines),
+		readStream(dirs, tablesFile, &r.Tables),
+		readStream(dirs, answersFile, &r.Answers),
+		readStream(dirs, buyersFile, &r.Buyers),
+		readStream(dirs, endingsFile, &r.Endings),
+		readStream(dirs, stepsFile, &r.Steps),
+		readStream(dirs, receiptsFile, &r.Receipts),
+		readStream(dirs, statementsFile, &r.Statements),
+		readStream(dirs, observationsFile, &r.Observations),
+		readStream(dirs, eventsFile, &r.Events),
+		readStream(dirs, samplesFile, &r.Samples),
+		readStream(dirs, machineFile, &r.Machines),
+		readStream(dirs, ticksFile, &r.Ticks),
+		readStream(dirs, timelinesFile, &r.Timelines),
 	)
 }
 
@@ -114,35 +123,44 @@ func readRun(dir string) (run Run, err error) {
 	return run, err
 }
 
-func readStream[Entry any](dir, name string, entries *[]Entry) error {
-	file, err := os.Open(filepath.Join(dir, name))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
+// readStream reads one file of each record, on all cores, and keeps their order.
+func readStream[Entry any](dirs []string, name string, entries *[]Entry) error {
+	var reading errgroup.Group
+	reading.SetLimit(runtime.GOMAXPROCS(0))
+	chunks := make([][][]Entry, len(dirs))
+	for index, dir := range dirs {
+		reading.Go(func() error {
+			file, err := os.Open(filepath.Join(dir, name))
+			if errors.Is(err, fs.ErrNotExist) {
+				return nil
+			} else if err != nil {
+				return err
+			}
+			defer file.Close()
+			// A stream that was never closed ends in the middle. The entries before that point are good.
+			if chunks[index], err = decodeStream[Entry](file); err != io.EOF && err != io.ErrUnexpectedEOF {
+				return fmt.Errorf("%s: %s: %w", dir, name, err)
+			}
+			return nil
+		})
 	}
-	defer file.Close()
-	// A stream that was never closed ends in the middle. The entries before that point are good.
-	if err := decodeStream(file, entries); err != io.EOF && err != io.ErrUnexpectedEOF {
-		return fmt.Errorf("%s: %w", name, err)
-	}
-	return nil
+	err := reading.Wait()
+	*entries = slices.Concat(slices.Concat(chunks...)...)
+	return err
 }
 
-func decodeStream[Entry any](compressed io.Reader, entries *[]Entry) error {
+// decodeStream gathers the entries in chunks, to be copied once. Appending would copy millions of them five times over.
+func decodeStream[Entry any](compressed io.Reader) (chunks [][]Entry, _ error) {
+	const chunkSize = 1024
 	text, err := gzip.NewReader(compressed)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	// The entries are gathered in chunks and copied once. Appending would copy millions of them five times over.
-	const chunkSize = 1024
-	chunks := [][]Entry{*entries}
 	for lines := json.NewDecoder(text); ; {
 		chunk := make([]Entry, chunkSize)
 		for count := range chunk {
 			if err := lines.Decode(&chunk[count]); err != nil {
-				*entries = slices.Concat(append(chunks, chunk[:count])...)
-				return err
+				return append(chunks, chunk[:count]), err
 			}
 		}
 		chunks = append(chunks, chunk)

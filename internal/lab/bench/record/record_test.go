@@ -54,5 +54,5 @@ func TestOnlyRecordsOfTheSameRunAreKept(t *testing.T) {
 
 func FuzzDecodeStream(f *testing.F) {
 	f.Add([]byte{0x1f, 0x8b, 8, 0, 0, 0, 0, 0, 0, 0, 1, 2, 0, 0xfd, 0xff, '{', '}'})
-	f.Fuzz(func(t *testing.T, compressed []byte) { decodeStream(bytes.NewReader(compressed), new([]Answer)) })
+	f.Fuzz(func(t *testing.T, compressed []byte) { decodeStream[Answer](bytes.NewReader(compressed)) })
 }
