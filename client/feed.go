@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -117,25 +116,49 @@ type feedReader struct {
 
 // readToEnd reads on from a head that is not fresh, once there is one that is.
 func (f *feedReader) readToEnd(ctx context.Context) error {
-	from := func(n *Connection) (bool, error) { return f.readFrom(ctx, n) }
-	if err := f.read(ctx, from); err != nil || freshnessOf(ctx).accepts(f.head, f.client.network) {
+	if err := f.readFromAny(ctx); err != nil || freshnessOf(ctx).accepts(f.head, f.client.network) {
 		return err
 	}
 	if err := f.client.awaitFresh(ctx); err != nil {
 		return err
 	}
 	f.floor = f.client.floorNow()
-	return f.read(ctx, from)
+	return f.readFromAny(ctx)
+}
+
+// readFromAny reads from whichever node begins to answer first, and goes on to others whenever it has to leave one.
+func (f *feedReader) readFromAny(ctx context.Context) error {
+	for {
+		l, err := f.next(ctx)
+		if err != nil {
+			return err
+		}
+		o := f.openFirst(ctx, l)
+		if o == nil {
+			continue
+		}
+		l = o.link
+		if f.try(ctx, l, func(*Connection) (over bool, err error) {
+			if first := o; first != nil {
+				o = nil
+				if over, err = f.readFrom(ctx, first); over || !isRefusal(err) || !first.wasBehind {
+					return over, err
+				}
+			}
+			return f.readFrom(ctx, f.prepare(ctx, l))
+		}) {
+			return f.failure
+		}
+	}
 }
 
 // readFrom passes on one node's pages, until the feed is over or the node has to be left.
-func (f *feedReader) readFrom(ctx context.Context, n *Connection) (over bool, _ error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	receive, atHead := f.open(ctx, n), false
+func (f *feedReader) readFrom(ctx context.Context, o *opening) (over bool, _ error) {
+	defer o.close()
+	n, atHead := o.link.connection, false
 	for isFirst := true; ; isFirst = false {
 		var response *v1.FeedResponse
-		err := f.inTime(f.waitFor(atHead), cancel, func() (err error) { response, err = receive(); return err })
+		err := f.inTime(f.waitFor(atHead), o.close, func() (err error) { response, err = o.receive(); return err })
 		if !isFirst && connect.CodeOf(err) == connect.CodeUnauthenticated { // Only a new token shows whether the key is refused.
 			return false, fmt.Errorf("%s has ended the stream: %v", n.name(), err)
 		} else if err != nil {
@@ -166,28 +189,6 @@ func (f *feedReader) waitFor(atHead bool) time.Duration {
 		return 0
 	}
 	return f.client.cadenceNow().gap()
-}
-
-// open returns a function that receives a node's next page. The stream ends with ctx.
-func (f *feedReader) open(ctx context.Context, n *Connection) func() (*v1.FeedResponse, error) {
-	request := &v1.FeedRequest{FromNumber: f.From.Number, FromHeight: f.From.Height, FromTimeMs: f.From.Time, Restarts: uint32(f.client.countRestarts()),
-		Detail: v1.Detail(f.Detail), Follow: f.Follow, LastHeight: f.lastHeight}
-	opened := sync.OnceValues(func() (*connect.ServerStreamForClient[v1.FeedResponse], error) {
-		call, err := n.as(ctx, f.signer)
-		if err != nil {
-			return nil, err
-		}
-		return n.service().Feed(call, request)
-	})
-	return func() (*v1.FeedResponse, error) {
-		stream, err := opened()
-		if err != nil {
-			return nil, err
-		} else if !stream.Receive() {
-			return nil, ended(stream.Err())
-		}
-		return stream.Msg(), nil
-	}
 }
 
 func (f *feedReader) verify(ctx context.Context, n *Connection, response *v1.FeedResponse) (*receipt.FeedPage, error) {

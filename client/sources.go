@@ -19,13 +19,17 @@ const maxSourceDoublings = 6
 var errSourceSilent = errors.New("the node sent nothing in time")
 
 // sources picks the node to read something long and proven from. It needs no agreement, since the reader verifies all
-// that it gets. So it asks one node at a time, and goes on to the next at the first trouble. A node that has pruned
+// that it gets. So it reads from one node at a time, and goes on to the next at the first trouble. A node that has pruned
 // what is wanted is not asked again, and once the pool has only such nodes, the other relays are called, since any of
 // them may keep the archive.
 type sources struct {
 	client *Client
+	// best are the working nodes as of the last choice, in order.
+	best []*link
 	// tried have failed in this round. lacking have pruned what is wanted, and refused have refused the caller.
 	tried, lacking, refused stake.Set
+	// overtaken began to answer later than a node that was asked after them, and so are asked last.
+	overtaken stake.Set
 	// failure is the last trouble of any kind, and refusal the last refusal.
 	failure, refusal error
 	// wasSlow says that a node has run out of time in this round. Each such round doubles the time allowed.
@@ -40,18 +44,24 @@ func (s *sources) read(ctx context.Context, read func(*Connection) (final bool, 
 		if err != nil {
 			return err
 		}
-		var final bool
-		_, err = refusingNotBelow(s.client.floorNow(), l, func(_ context.Context, n *Connection) (_ struct{}, err error) {
-			if final, err = read(n); final {
-				s.failure, err = err, nil
-			}
-			return struct{}{}, err
-		})(ctx, l.connection)
-		if final {
+		if s.try(ctx, l, read) {
 			return s.failure
 		}
+	}
+}
+
+// try reads from one node, and reports whether that has ended the read, with s.failure as its result.
+func (s *sources) try(ctx context.Context, l *link, read func(*Connection) (final bool, _ error)) (final bool) {
+	_, err := refusingNotBelow(s.client.floorNow(), l, func(_ context.Context, n *Connection) (_ struct{}, err error) {
+		if final, err = read(n); final {
+			s.failure, err = err, nil
+		}
+		return struct{}{}, err
+	})(ctx, l.connection)
+	if !final {
 		s.note(l.validator, err)
 	}
+	return final
 }
 
 func (s *sources) note(node stake.Index, err error) {
@@ -99,13 +109,13 @@ func (s *sources) choose(best []*link) (_ *link, calling bool, _ error) {
 	c := s.client
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	hopeful := false
-	for _, l := range slices.Concat(best, c.links) {
-		if l.serving && !s.tried.Has(l.validator) {
-			return l, false, nil
-		}
-		hopeful = hopeful || l.serving && !s.lacking.Has(l.validator) && !s.refused.Has(l.validator)
+	s.best = best
+	if l := s.untried(nil); l != nil {
+		return l, false, nil
 	}
+	hopeful := slices.ContainsFunc(c.links, func(l *link) bool {
+		return l.serving && !s.lacking.Has(l.validator) && !s.refused.Has(l.validator)
+	})
 	if s.refusal != nil && c.credible(s.refused) {
 		return nil, false, s.refusal
 	}
@@ -123,10 +133,34 @@ func (s *sources) choose(best []*link) (_ *link, calling bool, _ error) {
 	return nil, false, fmt.Errorf("%w (%d were asked)", ErrPruned, s.lacking.Len())
 }
 
+// untried returns the best node that has yet to be tried in this round, or nil. The client's mutex must be held.
+func (s *sources) untried(except stake.Set) (last *link) {
+	for _, l := range slices.Concat(s.best, s.client.links) {
+		switch {
+		case !l.serving || s.tried.Has(l.validator) || except.Has(l.validator):
+		case !s.overtaken.Has(l.validator):
+			return l
+		case last == nil:
+			last = l
+		}
+	}
+	return last
+}
+
+// spare returns a node to ask beside those that have been, or nil.
+func (s *sources) spare(asked stake.Set) *link {
+	s.client.mutex.Lock()
+	defer s.client.mutex.Unlock()
+	return s.untried(asked)
+}
+
+// allowed is how long one step of a read may take.
+func (s *sources) allowed() time.Duration { return listingPatience << s.doublings }
+
 // inTime runs one step of a read, and cancels the read if the step takes too long. wait is how long the node may
 // rightly have nothing to say.
 func (s *sources) inTime(wait time.Duration, cancel context.CancelFunc, step func() error) error {
-	allowed, began := wait+listingPatience<<s.doublings, time.Now()
+	allowed, began := wait+s.allowed(), time.Now()
 	timer := time.AfterFunc(allowed, cancel)
 	err := step()
 	if !timer.Stop() {

@@ -7,15 +7,11 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/bubble"
-	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 )
 
 // The times are the bubble's, so they don't depend on the machine.
 func TestSilentFeedsDoNotMakeAFirstUnorderedRefLate(t *testing.T) {
-	if openbug.Fails(t, 1285, `waited 1\d.* for 5 silent feeds`) {
-		return
-	}
 	bubble.Run(t, func(t *testing.T) {
 		const silent = 5
 		chain := startChainWithArchives(t, poolSize, poolSize, keeping(0))
@@ -35,7 +31,7 @@ func TestSilentFeedsDoNotMakeAFirstUnorderedRefLate(t *testing.T) {
 		if r, err := c.Transfer(testContext(t), chain.Transfer("new", 5), payer); err != nil || r.Outcome != instruction.Settled {
 			t.Fatalf("got %+v, %v", r, err)
 		}
-		if waited := time.Since(began); waited >= 10*time.Second {
+		if waited := time.Since(began); waited >= silent*time.Second {
 			t.Errorf("the transfer waited %v for %d silent feeds", waited, silent)
 		}
 	})
