@@ -50,6 +50,10 @@ func (n *Node) catchUpIfStuck(now time.Time) {
 	}
 }
 
+func (n *Node) provenAt(height uint64) (_ chain.FinalBlock, found bool) {
+	return n.forest.Proven(height, n.config.History.Latest().Number)
+}
+
 // fetched takes the blocks that catching up has made final.
 func (n *Node) fetched(now time.Time, finals []chain.FinalBlock) {
 	for _, final := range finals {

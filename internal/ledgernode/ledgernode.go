@@ -284,7 +284,7 @@ func (n *Node) start(now time.Time) {
 	n.catchUp = catchup.New(catchup.Config{
 		Network: c.History.Current(), Self: n.self, Seed: n.seedFor("catch-up"), Health: &n.health,
 		Jobs: inBackground{n}, Peers: channel{n, peer.CatchUp}, Store: n.store, Backup: n.backup, Replica: n.replica, Logger: c.Log,
-		Archive: c.Store.Archive, Arrived: n.pool.Arrived, Applied: n.fetched, Lacking: n.turnToRetired, ExtraPieces: c.ExtraPieces,
+		Archive: c.Store.Archive, Arrived: n.pool.Arrived, Proven: n.provenAt, Applied: n.fetched, Lacking: n.turnToRetired, ExtraPieces: c.ExtraPieces,
 		MayRead: func(other stake.Index) bool { return n.roster.IsRelay(other) },
 	})
 	n.applyRoster(now)

@@ -92,6 +92,28 @@ func (s *syncSession) dropBlocks() {
 	s.blocks = newBlocks(s.height() + 1)
 }
 
+// nearGoal is how many of the newest heights consensus may have a short proof of.
+const nearGoal = 3
+
+// listProven lists the newest blocks from what consensus has brought. Catching up ends only once it has the newest final
+// block, so if each had to be asked for, it would go on for as long as a round trip and a replay take longer than a block.
+func (s *syncSession) listProven() {
+	for height := max(s.goal, nearGoal) - nearGoal + 1; height <= s.goal && s.Proven != nil; height++ {
+		each := s.blocks.at(height)
+		if each == nil || each.block != nil {
+			continue
+		}
+		final, found := s.Proven(height)
+		if !found || final.Finality.IsLong() || !s.Network.AreCredible(final.Finality.Seal) {
+			continue
+		}
+		if each.isAsked() && each.requests[0].query.height == height { // A listing that starts lower is still wanted.
+			s.fetcher.withdraw(each.requests[0])
+		}
+		s.acceptListing([]replica.PastBlock{{Final: final, Contents: make([]*mempool.Batch, len(final.Batches))}})
+	}
+}
+
 func (s *syncSession) requestBlocks() {
 	bytes := 0
 	for i := range s.blocks.slots {
@@ -130,11 +152,16 @@ func (s *syncSession) requestListing(first uint64, slots []slot) {
 			return func(time.Time) { s.acceptListing(listed) }, nil
 		},
 	})
-	listing.servedBy = func(h holdings) bool {
-		return holdsBlock(first)(h) || !listing.wasPut() && s.isLikelyToHold(h, first)
-	}
+	s.askLikelyHolders(listing)
 	for i := range slots {
 		slots[i].requests = []*request{listing}
+	}
+}
+
+// askLikelyHolders has a request for a block put to the peers that claim it, and at first also to those that likely have it.
+func (s *syncSession) askLikelyHolders(r *request) {
+	r.servedBy = func(h holdings) bool {
+		return holdsBlock(r.query.height)(h) || !r.wasPut() && s.isLikelyToHold(h, r.query.height)
 	}
 }
 
@@ -182,7 +209,7 @@ func (s *Service) heldBatches(digests []chain.Hash) []*mempool.Batch {
 func (s *syncSession) acceptListing(listed []replica.PastBlock) {
 	for _, block := range listed {
 		s.goal = max(s.goal, block.Final.Height)
-		if each := s.blocks.at(block.Final.Height); each != nil {
+		if each := s.blocks.at(block.Final.Height); each != nil && each.block == nil {
 			for i, digest := range block.Final.Batches {
 				block.Contents[i] = cmp.Or(block.Contents[i], s.Arrived(digest))
 			}
@@ -222,8 +249,8 @@ func (s *syncSession) requestBatches(block *replica.PastBlock, places []int) *re
 			query.held = query.held.with(place)
 		}
 	}
-	return s.fetcher.add(&request{
-		query: query, rank: query.height, servedBy: holdsBlock(query.height), cost: answerCost,
+	r := s.fetcher.add(&request{
+		query: query, rank: query.height, cost: answerCost,
 		check: func(body []byte) (func(time.Time), error) {
 			_, batches, err := checkBatches(body, digests)
 			return func(now time.Time) {
@@ -237,6 +264,8 @@ func (s *syncSession) requestBatches(block *replica.PastBlock, places []int) *re
 			}, err
 		},
 	})
+	s.askLikelyHolders(r)
+	return r
 }
 
 // checkBatches checks that an answer has the batches with these digests, in order, or as many of the first ones as fill

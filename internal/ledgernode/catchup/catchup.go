@@ -72,6 +72,8 @@ type Config struct {
 	Archive bool
 	// Arrived returns a batch that the mempool has in memory, checked or not, or else nil.
 	Arrived func(digest chain.Hash) *mempool.Batch
+	// Proven, if not nil, returns a final block that consensus has brought, with its proof.
+	Proven func(height uint64) (_ chain.FinalBlock, found bool)
 	// Applied is called on the loop with the blocks that catching up has made final, in
 	// order. They are on disk. After a snapshot sync, the first is the checkpoint's.
 	Applied func(now time.Time, finals []chain.FinalBlock)
@@ -288,6 +290,7 @@ func (s *syncSession) advance(now time.Time) {
 		}
 	}
 	s.advanceSnapshotSync(now)
+	s.listProven()
 	switch {
 	case s.expectsManifest(), s.isOvertaken():
 	case s.hasNextStored():

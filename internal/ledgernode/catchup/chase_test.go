@@ -8,12 +8,11 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/machine/job"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
-	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 // chase has a relay start four heights behind, while two more become final in each gap. It has their batches, and takes so
 // long to replay each two. Its peers are up to 160 ms away. It must be level within 20 s.
-func chase(t *testing.T, gap, replay time.Duration) {
+func chase(t *testing.T, gap, replay time.Duration, hearsSeals bool) {
 	const instructions = 60
 	c := newCluster(t, 4, keeping)
 	servers, returning := c.nodes[1:3], c.nodes[3]
@@ -25,6 +24,9 @@ func chase(t *testing.T, gap, replay time.Duration) {
 			return j.Cost / instructionCost * replay / instructions
 		}
 		return min(j.Cost, 2*proofCost) // A listing is priced for sixteen blocks, and brings two.
+	}
+	if hearsSeals {
+		returning.Proven = c.provenFrom(3)
 	}
 	extend := func() {
 		c.extend(transfers(instructions))
@@ -48,12 +50,34 @@ func chase(t *testing.T, gap, replay time.Duration) {
 }
 
 func TestARelayCatchesUpWithBlocksThatComeFasterThanItsInquiries(t *testing.T) {
-	chase(t, 400*time.Millisecond, 200*time.Millisecond)
+	chase(t, 400*time.Millisecond, 200*time.Millisecond, false)
 }
 
 func TestARelayCatchesUpThoughARoundTripAndAReplayTakeLongerThanABlock(t *testing.T) {
-	if openbug.Fails(t, 1272, "still chasing") {
-		return
+	chase(t, 400*time.Millisecond, 300*time.Millisecond, true)
+}
+
+// provenFrom stands for a validator that has been hearing the blocks and seals since a height.
+func (c *cluster) provenFrom(first uint64) func(uint64) (chain.FinalBlock, bool) {
+	return func(height uint64) (chain.FinalBlock, bool) { return c.finals[height-1], height >= first }
+}
+
+// Listings that were asked for earlier cover the new blocks too, and come while those blocks' batches are on their way.
+func TestBlocksThatConsensusBringsHaveTheirBatchesFetched(t *testing.T) {
+	for gap := 20 * time.Millisecond; gap < 400*time.Millisecond; gap += 70 * time.Millisecond {
+		c := newCluster(t, 4, keeping)
+		servers, returning := c.nodes[:3], c.nodes[3]
+		returning.Proven = c.provenFrom(3)
+		for range 6 {
+			c.extend(transfers(10))
+			c.extend(nil)
+			c.follow(len(c.finals), servers...)
+			c.reach(returning)
+			c.run(gap)
+		}
+		must.Succeed(t, c.catchUp(returning))
+		if left := len(returning.fetcher.requests); left > 0 {
+			t.Errorf("with %v between blocks, %d requests outlive the catching up", gap, left)
+		}
 	}
-	chase(t, 400*time.Millisecond, 300*time.Millisecond)
 }

@@ -161,16 +161,18 @@ type Path struct {
 }
 
 // Branch returns the path to the tip.
-func (f *Forest) Branch() Path { return f.pathTo(f.TipHash(), PlaceOf(f.tip).Height) }
+func (f *Forest) Branch() Path { return f.pathTo(f.TipHash(), PlaceOf(f.tip).Height, f.final.Height) }
 
-func (f *Forest) pathTo(hash chain.Hash, height uint64) (path Path) {
-	for ; height > f.final.Height && f.blocks[hash] != nil; height-- {
+// pathTo returns the part of a path that is above a floor, which is at least the final height.
+func (f *Forest) pathTo(hash chain.Hash, height, floor uint64) (path Path) {
+	for ; height > floor && f.blocks[hash] != nil; height-- {
 		path.Blocks, hash = append(path.Blocks, f.blocks[hash]), f.blocks[hash].Parent
 	}
 	slices.Reverse(path.Blocks)
 	switch {
-	case height > f.final.Height:
+	case height > floor:
 		path.Missing, path.MissingHeight = hash, height
+	case floor > f.final.Height:
 	case hash == f.finalHash:
 		path.Whole = true
 	default:
@@ -207,14 +209,31 @@ func (f *Forest) ForkWith(seal *chain.Certificate) *chain.Fork {
 // table that attested it must be proven by a handover, as the tables up to latestEpoch are. Any other attestation may
 // belong to a fork whose table never takes over.
 func (f *Forest) NextFinality(latestEpoch uint32) (*chain.Finality, Path) {
-	next, proof := f.final.Height+1, chain.Finality{Seal: f.seal}
+	return f.finalityFrom(f.final.Height+1, latestEpoch)
+}
+
+// Proven returns the block of a height above the final one with its proof, if that can be made from what is here. The
+// blocks below it may be missing.
+func (f *Forest) Proven(height uint64, latestEpoch uint32) (_ chain.FinalBlock, found bool) {
+	if height <= f.final.Height {
+		return chain.FinalBlock{}, false
+	}
+	proof, path := f.finalityFrom(height, latestEpoch)
+	if proof == nil || path.Blocks[0].Height != height {
+		return chain.FinalBlock{}, false
+	}
+	return chain.FinalBlock{Block: path.Blocks[0], Finality: proof}, true
+}
+
+func (f *Forest) finalityFrom(next uint64, latestEpoch uint32) (*chain.Finality, Path) {
+	proof := chain.Finality{Seal: f.seal}
 	switch sealed := f.SealedHeight(); {
 	case sealed == next && f.attested.Height == next+1 && f.attested.Electorate.Epoch() <= latestEpoch && chain.IsFirstChild(f.attested.Statement):
 		proof.Attestation = f.attested
 	case sealed <= next:
 		return nil, Path{}
 	}
-	path := f.pathTo(proof.Latest().Block, proof.Latest().Height)
+	path := f.pathTo(proof.Latest().Block, proof.Latest().Height, next-1)
 	if len(path.Blocks) < 2 || proof.Attestation != nil && path.Blocks[0].Hash() != f.seal.Block {
 		return nil, path
 	}
