@@ -932,11 +932,13 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1246](bugs/bug-1246-a-small-gathering-waited-out-an-overload.md) | a small gathering waited until an overload was over | mended |
 | [1270](bugs/bug-1270-desks-redialled-a-returning-relay.md) | desks called a returning relay every second | mended |
 | [1271](bugs/bug-1271-a-new-block-waited-for-an-inquiry.md) | catching up waited for an inquiry before each new block | mended |
-| [1272](bugs/bug-1272-a-slow-relay-chases-short-blocks.md) | a slow relay chases short blocks | **open** |
+| [1272](bugs/bug-1272-a-slow-relay-chases-short-blocks.md) | a slow relay chased short blocks | mended |
 | [1260](bugs/bug-1260-new-keys-take-minutes.md) | hundreds of new keys take minutes to come into force | **open** |
 | [1261](bugs/bug-1261-the-ceiling-on-floods-leaks.md) | large envelopes get past the ceiling on floods | **open** |
 | [1285](bugs/bug-1285-a-first-uuid-can-wait-for-its-history.md) | a client's first UUID for a member can wait over 10 s | **open** |
 | [1345](bugs/bug-1345-a-misspelt-currency-was-blamed-on-its-amount.md) | a file's misspelt currency was blamed on its amount | mended |
+| [1285](bugs/bug-1285-a-first-uuid-can-wait-for-its-history.md) | a client's first UUID for a member could wait over 10 s | mended |
+| [1300](bugs/bug-1300-a-starved-relay-returns-slowly.md) | a relay that is short of cores returns slowly | **open** |
 
 | What no design can mend | |
 |---|---|

@@ -1,6 +1,6 @@
-# Bug 1285: a client's first UUID for a member can wait over 10 s
+# Bug 1285: a client's first UUID for a member could wait over 10 s
 
-**Open.** No answer is wrong. On a full-size peak day, with 30% of stake dead, one row of 1.85 million waited 14.0 s.
+No answer was wrong. On a full-size peak day, with 30% of stake dead, one row of 1.85 million waited 14.0 s.
 
 **What the records show.**
 
@@ -14,8 +14,12 @@
 
 We tried to reproduce it on 40 validators with 30% killed, with `refs_kept` at 16,384, and every step sent by its chain's first client. Of 992 inquiries, the median took 14 ms and the longest 171 ms. But histories were short there, and the cores idle.
 
-**One way that it can happen.** `sources` asks one relay at a time, and gives each 2 s for a page. So five relays that acknowledge pings, and send no page, cost 10 s. They may be faulty, or busy: a relay reads old pages one at a time, and other clients were then reading the busiest member's million keys.
+**One way that it can happen.** `sources` asked one relay at a time, and gave each 2 s for a page. So five relays that acknowledge pings, and send no page, cost 10 s. They may be faulty, or busy: a relay reads old pages one at a time, and other clients were then reading the busiest member's million keys.
 
-**A design,** not built. After `queryStagger` without a first page, open the feed at one more relay, and keep whichever sends a proven page first. Five silent relays would cost 2.5 s. Bound the open feeds, since each costs a relay a read of its disk. The bench should also keep every client's events for a row that is late, and those should include inquiries.
+**Fix.** After each half second of silence the feed is opened at one more relay, up to eight at once. The first that begins to answer is read, and the others are closed. A busy relay's call keeps its place in the queue meanwhile. Five silent relays cost 2.5 s in place of 10. Since the cause of the 14 s is not proven, neither is its cure.
 
-**Test.** `TestSilentFeedsDoNotMakeAFirstUnorderedRefLate` is expected to fail: with 5 silent feeds of 16, the transfer takes 10.2 s.
+**Why the first byte wins, and not the first proven page.** On a narrow line several pages would share it, and all run out of time. The price is that a liar which begins to answer and then stops still costs 2 s. So does a relay that falls silent in the middle of a read.
+
+**Elsewhere.** Every other question on the way to a receipt already adds a node each half second, and the TypeScript client's feeds add one every 0.64 s. `Books` still asks one relay at a time, but no transfer waits for it.
+
+**Test.** `TestSilentFeedsDoNotMakeAFirstUnorderedRefLate`. With 5 silent feeds of 16, the transfer took 10.2 s.
