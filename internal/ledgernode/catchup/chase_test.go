@@ -1,10 +1,12 @@
 package catchup
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/mempool"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
 	"github.com/tidewater-clearing/tidewater/internal/machine/job"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
@@ -79,5 +81,21 @@ func TestBlocksThatConsensusBringsHaveTheirBatchesFetched(t *testing.T) {
 		if left := len(returning.fetcher.requests); left > 0 {
 			t.Errorf("with %v between blocks, %d requests outlive the catching up", gap, left)
 		}
+	}
+}
+
+// A request that its slot has forgotten would never be withdrawn, and its answer could come after the slot has gone.
+func TestALateListingLeavesTheRequestsOfABlockThatConsensusHasBrought(t *testing.T) {
+	c := newCluster(t, 4, keeping)
+	returning := c.nodes[3]
+	returning.Proven = c.provenFrom(1)
+	c.extend(transfers(10))
+	c.extend(nil)
+	c.reach(returning)
+	c.run(time.Second)
+	first := returning.session.blocks.at(1)
+	returning.session.acceptListing([]replica.PastBlock{{Final: first.block.Final, Contents: slices.Clone(first.block.Contents)}})
+	if !first.isAsked() {
+		t.Error("the block has lost its request for batches")
 	}
 }
