@@ -935,7 +935,6 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1272](bugs/bug-1272-a-slow-relay-chases-short-blocks.md) | a slow relay chased short blocks | mended |
 | [1260](bugs/bug-1260-new-keys-take-minutes.md) | hundreds of new keys take minutes to come into force | **open** |
 | [1261](bugs/bug-1261-the-ceiling-on-floods-leaks.md) | large envelopes get past the ceiling on floods | **open** |
-| [1285](bugs/bug-1285-a-first-uuid-can-wait-for-its-history.md) | a client's first UUID for a member can wait over 10 s | **open** |
 | [1345](bugs/bug-1345-a-misspelt-currency-was-blamed-on-its-amount.md) | a file's misspelt currency was blamed on its amount | mended |
 | [1285](bugs/bug-1285-a-first-uuid-can-wait-for-its-history.md) | a client's first UUID for a member could wait over 10 s | mended |
 | [1300](bugs/bug-1300-a-starved-relay-returns-slowly.md) | a relay that is short of cores returns slowly | **open** |
