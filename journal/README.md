@@ -529,7 +529,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [726](bugs/bug-726-hopeless-seniors-refused-a-top-trade.md) | two hopeless older trades had a top trade refused | mended |
 | [704](bugs/bug-704-old-trades-halved-a-night.md) | many failed trades halved what the next night settled | mended |
 | [666](bugs/bug-666-a-night-takes-over-ten-seconds.md) | a night's trades end after more than 10 s | **open** |
-| [659](bugs/bug-659-no-quota-bounds-claims.md) | no quota bounds market claims | mended, but for a limit |
+| [659](bugs/bug-659-no-quota-bounds-claims.md) | no quota bounds market claims | **open** |
 | [658](bugs/bug-658-many-repos-had-coupons-refused.md) | a holder's repos had an issuer's coupons refused | mended |
 | [617](bugs/bug-617-modify-ended-a-matched-trade.md) | one side ended a matched trade by changing it during a suspension | mended |
 | [599](bugs/bug-599-repos-took-spare-room-all-day.md) | repos took spare room at any time of day | mended |

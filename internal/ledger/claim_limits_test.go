@@ -5,6 +5,8 @@ import (
 	"math"
 	"strings"
 	"testing"
+
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 func TestAHeldRepoKeepsOnlySoManyClaimsOpen(t *testing.T) {
@@ -58,5 +60,20 @@ func TestAMemberThatLeavesTooManyClaimsUnpaidOpensNoTradeInABond(t *testing.T) {
 		if !strings.HasPrefix(s.play.fates[ref], want) {
 			t.Errorf("%s has had %q, and not %q", ref, s.play.fates[ref], want)
 		}
+	}
+}
+
+func TestAHeldReposClaimsStopGrowing(t *testing.T) {
+	if openbug.Fails(t, 659, "a year later") {
+		return
+	}
+	s := withHeldClaims(t, math.MaxInt, 2)
+	var open []int
+	for month := 2; month < 26; month++ {
+		s.block(fmt.Sprint(24*28*month, "h"), fmt.Sprint("monthly", month, " COUPON 1> bond=10 EUR=1"))
+		open = append(open, s.play.tip().register.Len())
+	}
+	if open[23] > open[11] {
+		t.Errorf("%d trades were open, and %d a year later", open[11], open[23])
 	}
 }

@@ -35,4 +35,6 @@ We argued against a plain cap for each bond or issuer: a holder with a million r
 
 Only merging is a fixed bound that loses no money. It changes what members reconcile, so it is the owner's decision, and we have not built it.
 
-**Test.** `TestAHeldRepoKeepsOnlySoManyClaimsOpen`, `TestHeldClaimsStopOnlyACouponThatComesTooSoon` and `TestAMemberThatLeavesTooManyClaimsUnpaidOpensNoTradeInABond`.
+**Why it is open again.** It was listed as a limit of any design, but merging is a design without it, and the task was a bound. A second look found no small one that is sound. A lifetime's number of coupons for each bond is a bound only in name: at 1,200, a million held repos still raise a billion claims. To refuse a hold once a trade has many claims changes nothing, since a payer with no cash keeps them open as well. What is left needs a held or unpaid trade for months, in plain sight, and the operators and a supervisor can end it by a close-out.
+
+**Test.** `TestAHeldReposClaimsStopGrowing` is expected to fail. The rate: `TestAHeldRepoKeepsOnlySoManyClaimsOpen`, `TestHeldClaimsStopOnlyACouponThatComesTooSoon` and `TestAMemberThatLeavesTooManyClaimsUnpaidOpensNoTradeInABond`.
