@@ -1,8 +1,10 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
+	"net/url"
 	"os"
 	"strconv"
 	"strings"
@@ -43,7 +45,14 @@ func addStandingData(command *cobra.Command, settings *iso20022.Settings) {
 		settings.CashAccounts[name] = account
 		return instruction.CheckAccountID(account)
 	})
-	settings.SharedCash = map[string]string{}
+	settings.SharedCash, settings.AgentURLs = map[string]string{}, map[string]string{}
+	add("agent-url", "where an agent of outside payments gives its hashes, as `BIC=URL`", func(agent, address string) error {
+		if parsed, err := url.Parse(address); err != nil || agent == "" || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
+			return errors.New("expected the agent's BIC or number, =, and an http or https URL")
+		}
+		settings.AgentURLs[instruction.FullBIC(agent)] = address
+		return nil
+	})
 	add("shares-cash", "an account whose cash moves in another, as `ACCOUNT=CASH_ACCOUNT`, for check, which can't ask the nodes", func(account, cash string) error {
 		settings.SharedCash[account] = cash
 		return instruction.CheckAccountID(cash)

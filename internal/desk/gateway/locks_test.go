@@ -1,7 +1,13 @@
 package gateway
 
 import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
@@ -38,4 +44,91 @@ func TestALockedTradeIsReportedAndConfirmedOnlyOnceItIsDelivered(t *testing.T) {
 		semt.002 100
 		sese.025 100`)
 	o.validate()
+}
+
+const intermediary = "<CshPties><Intrmy><Id><PrtryId><Id>3</Id><Issr>TDWR</Issr></PrtryId></Id></Intrmy></CshPties>"
+
+// lockedSale is paid outside, with member 3 as the agent.
+func (o *office) lockedSale(ref string, changes ...string) []byte {
+	outside := []string{"APMT", "FREE", "<Pty2>.*</Pty2>", "", "<SttlmAmt>", intermediary + "$0"}
+	return o.sale(ref, slices.Concat(outside, changes)...)
+}
+
+func TestAMessageInstructsALockOnceItsAgentGivesTheHashes(t *testing.T) {
+	o := inMemory(t)
+	purchase := ledgertest.Locked(o.purchase("P", 500), 3)
+	purchase.Kind, purchase.Currency, purchase.Amount, purchase.Schedule.Matching.CommonRef = instruction.ReceiveFree, "", 0, "DEAL-77"
+	purchase.Lock.Currency, purchase.Lock.Amount = "USD", 50125
+	var isUp atomic.Bool
+	agent := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var deals []instruction.Hash
+		if json.NewDecoder(r.Body).Decode(&deals); !isUp.Load() || !slices.Equal(deals, []instruction.Hash{purchase.Deal()}) {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		}
+		json.NewEncoder(w).Encode([]instruction.Hashes{purchase.Lock.Hashes})
+	}))
+	defer agent.Close()
+	o.agentURLs = map[string]string{"3": agent.URL}
+	o.restart()
+	o.send("a", o.lockedSale("S"))
+	o.send("b", o.sale("OTHER"))
+	o.run(5)
+	o.expect("sese.024.b CMIS")
+	isUp.Store(true)
+	o.settle()
+	o.offerAndSettle(purchase)
+	for _, secret := range []*instruction.Secret{nil, &ledgertest.Secrets[0]} {
+		kind := map[bool]instruction.Kind{true: instruction.StartPayment, false: instruction.Unlock}[secret == nil]
+		o.offerAndSettle(instruction.Instruction{Kind: kind, Ref: kind.String(), By: 3, Target: "S", TargetSender: new(uint64(1)), Secret: secret})
+	}
+	o.sendAndSettle("c", o.lockedSale("S"))
+	o.expect(`sese.024.b CMIS
+		sese.024.a CMIS
+		sese.024.a Mtchd CDLR
+		sese.024.a Mtchd CDLR
+		sese.025.a 500
+		sese.024.c REFE`)
+	o.validate()
+}
+
+func TestALockThatCannotBeHonouredIsRejected(t *testing.T) {
+	for code, all := range map[string][][]string{
+		"CASH": {{"FREE", "APMT"}, {"<Id>3<", "<Id>2<"}, {"<Id>3<", "<Id>0<"}, {"<Intrmy>", "<Cdtr><Id><BICFI>BANKZZ22</BICFI></Id></Cdtr>$0"},
+			{"<PrtlSttlmInd>", "<SttlmTxCond><Cd>DLWM</Cd></SttlmTxCond>$0"}},
+		"IIND": {{"<CmonId>DEAL-77</CmonId>", ""}},
+		"SETS": {{"NPAR", "PART"}},
+		"DMON": {{"<SttlmAmt>.*</SttlmAmt>", ""}, {"CRDT", "DBIT"}},
+	} {
+		for _, change := range all {
+			o := inMemory(t)
+			o.agentURLs = map[string]string{"2": "unused", "3": "unused"}
+			o.restart()
+			o.sendAndSettle("a", o.lockedSale("S", change...))
+			o.expect("sese.024.a " + code)
+		}
+	}
+}
+
+func TestATakeOverIsConfirmedToTheSuccessorAndToTheDefaulter(t *testing.T) {
+	appoint := instruction.Instruction{Kind: instruction.Appoint, Subject: ledgertest.Supervisor}
+	appoint.Role = instruction.Supervisor
+	for defaulter, want := range map[uint64]string{2: "sese.024 Mtchd\nsese.025 70", 1: "sese.025 70"} {
+		o, successor := inMemory(t), 3-defaulter
+		from, to := instruction.Account{Member: defaulter, ID: "1"}, instruction.Account{Member: successor, ID: "NEW"}
+		for _, in := range []instruction.Instruction{
+			{Kind: instruction.Admit, Subject: ledgertest.Supervisor, Key: ledgertest.Key(ledgertest.Supervisor, 0)},
+			appoint,
+			{Kind: instruction.Suspend, Subject: defaulter},
+		} {
+			in.Ref = in.Kind.String()
+			o.offer(in, 3)
+			o.settle()
+		}
+		o.now = o.now.Add(time.Minute)
+		o.offer(instruction.Instruction{Kind: instruction.MoveAccounts, Ref: "M", By: ledgertest.Supervisor, From: from, Subject: successor}, 0, 3)
+		o.settle()
+		o.offerAndSettle(instruction.Instruction{Kind: instruction.TakeOver, Ref: "T", By: successor, From: from, To: to, ISIN: bond, Quantity: 70})
+		o.expect(want)
+		o.validate()
+	}
 }

@@ -52,7 +52,10 @@ func (g *Gateway) takeInstruction(a arrival, q *queued, t *intake) (trouble erro
 		return nil
 	}
 	in, faults, trouble := g.desk.ReadInstruction(a.Message)
-	if faults = append(a.faults, faults...); faults == nil {
+	if faults = append(a.faults, faults...); faults == nil && trouble == nil && in.Lock != nil {
+		trouble = g.askAgent(&in)
+	}
+	if faults == nil {
 		faults = append(g.complete(&in), a.CheckIsDue(g.Genesis.Calendar().DateAt(g.now().UnixMilli()))...)
 	}
 	if faults == nil && trouble == nil {
@@ -74,6 +77,22 @@ func (g *Gateway) takeInstruction(a arrival, q *queued, t *intake) (trouble erro
 	// During a replay this may be a repeat, which takes the first one's outcomes for its own.
 	g.enter(a, &entry{Released: g.Progress.Cursor.Height < g.Progress.ReplayEnd}, &in)
 	return nil
+}
+
+// askAgent gives a lock the hashes for its terms as the ledger will have them.
+func (g *Gateway) askAgent(in *instruction.Instruction) (trouble error) {
+	asked := *in
+	asked.Lock = new(*in.Lock)
+	agent, trouble := g.find(iso20022.Party{Member: in.Lock.Agent})
+	if trouble = cmp.Or(trouble, g.Aliases.Conceal(&asked)); trouble != nil {
+		return trouble
+	}
+	url := g.Settings.AgentURL(agent)
+	in.Lock.Hashes, trouble = g.hashes.answer(g, asked.Deal(), func(ctx context.Context, _ instruction.Hash) (instruction.Hashes, error) {
+		err := client.AskAgent(ctx, url, &asked)
+		return asked.Lock.Hashes, err
+	})
+	return trouble
 }
 
 // linkGrace is how long the ledger remembers that a trade has settled: see docs/specification/collateral.md.

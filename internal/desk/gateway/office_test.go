@@ -25,6 +25,7 @@ type office struct {
 	root       string
 	gateway    *Gateway
 	replayFrom instruction.Date
+	agentURLs  map[string]string
 	// received are the files taken from the outbox, and repeats counts those that came again.
 	received []file
 	repeats  int
@@ -49,7 +50,7 @@ func newOffice(t *testing.T, fs disk.FS, root string, tolerances ...genesis.Tole
 
 func (o *office) start() (err error) {
 	options := Options{Directory: o.root, Genesis: o.network.file, Signer: ledgertest.Signer(1, 0), Network: o.network, Log: slog.New(slog.DiscardHandler)}
-	options.ReplayFrom = o.replayFrom
+	options.ReplayFrom, options.Settings.AgentURLs = o.replayFrom, o.agentURLs
 	o.gateway, err = open(options, o.fs, func() time.Time { return o.now })
 	if err == nil {
 		o.gateway.start = func(work func()) { work() }

@@ -22,7 +22,7 @@ func (g *Gateway) note(outcome receipt.FeedOutcome) {
 	if g.wasReportedInFormat1(outcome) || in.Lock != nil && in.Lock.Agent == g.Signer.Member {
 		return
 	}
-	own, isTrade := g.isOwn(in), in.Kind.IsTrade() && in.ISIN != ""
+	own, isTrade := g.isOwn(in), (in.Kind.IsTrade() || in.Kind == instruction.TakeOver) && in.ISIN != ""
 	if own {
 		e = g.entryOf(r)
 	}

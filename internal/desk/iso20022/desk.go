@@ -43,6 +43,8 @@ func Founders(file *genesis.File) Directory {
 type Settings struct {
 	// TheirAccounts gives a counterparty's account, by its BIC or its number, for messages that name none.
 	TheirAccounts map[string]string
+	// AgentURLs gives the URL of an agent of outside payments, by its BIC or its number.
+	AgentURLs map[string]string
 	// CashAccounts gives the account that each of the back office's names for cash stands for, such as an IBAN.
 	CashAccounts map[string]string
 	// SharedCash gives the account in which a securities account pays and is paid, for a desk that can't ask the ledger.

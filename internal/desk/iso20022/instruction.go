@@ -36,8 +36,8 @@ func GlanceAtTxID(data []byte) (id string) {
 	return id
 }
 
-// ReadInstruction returns the terms of a message whose kind IsInstruction, which still need an expiry, or else every reason
-// to reject it. An error means that the Directory failed: try again later.
+// ReadInstruction returns the terms of a message whose kind IsInstruction, which still need an expiry and a lock's hashes, or else
+// every reason to reject it. An error means that the Directory failed: try again later.
 func (d *Desk) ReadInstruction(m *Message) (instruction.Instruction, Faults, error) {
 	r := &reader{Desk: d, body: m.body}
 	r.in.Ref = m.TransactionID()
@@ -53,6 +53,7 @@ func (d *Desk) ReadInstruction(m *Message) (instruction.Instruction, Faults, err
 		r.readWithdrawal()
 	default:
 		r.readTrade(m.Kind == RepoInstruction)
+		r.readLock()
 	}
 	r.checkProcessingDate(m)
 	if r.screen(string(m.Kind)); r.faults == nil && d.Conceal != nil {
@@ -177,16 +178,20 @@ func unitsOf(quantity *element, decimals int) (units uint64, valid bool) {
 // readPayment reads the currency and the amount. It ignores the amount of a free delivery, which is only information,
 // such as the bonds' value for a tax.
 func (r *reader) readPayment() {
+	if !r.free {
+		r.in.Currency, r.in.Amount = r.readAmount()
+	}
+}
+
+func (r *reader) readAmount() (currency string, units uint64) {
 	amount := r.body.at("SttlmAmt/Amt")
 	switch {
-	case r.free:
-		return
 	case amount == nil:
 		r.fail("DMON", "An instruction against payment needs a SttlmAmt.")
-		return
+		return "", 0
 	case instruction.CheckCurrency(amount.currency) != nil:
 		r.fail("NCRR", "The settlement currency must be three capital letters.")
-		return
+		return "", 0
 	}
 	units, valid := cashIn(amount)
 	if !valid || units == 0 {
@@ -196,7 +201,7 @@ func (r *reader) readPayment() {
 	if r.body.textAt("SttlmAmt/CdtDbtInd") != cashDirection(r.receives) {
 		r.fail("DMON", "CdtDbtInd must be %s, since the cash always moves against the securities.", cashDirection(r.receives))
 	}
-	r.in.Currency, r.in.Amount = amount.currency, units
+	return amount.currency, units
 }
 
 // cashIn returns an amount in its currency's units. It is an xs:decimal, so zeros at its end mean nothing.
