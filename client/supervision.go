@@ -55,3 +55,35 @@ func (n *Connection) holders(ctx context.Context, signer instruction.Signer, ass
 	})
 	return all, height, err
 }
+
+// A Freeze is of an account, or else of a bond.
+type Freeze struct {
+	Account instruction.Account
+	ISIN    string
+}
+
+// Frozen lists the frozen accounts of the signer's member and all frozen bonds, on the word of credible nodes. A supervisor
+// gets every member's accounts.
+func (c *Client) Frozen(ctx context.Context, signer instruction.Signer) ([]Freeze, error) {
+	found, err := agreed(ctx, c, func(ctx context.Context, n *Connection, allowance int) ([]Freeze, uint64, error) {
+		return n.frozen(ctx, signer, allowance)
+	}, slices.Equal)
+	return found.answer, err
+}
+
+func (n *Connection) frozen(ctx context.Context, signer instruction.Signer, allowance int) (all []Freeze, height uint64, err error) {
+	if ctx, err = n.as(ctx, signer); err != nil {
+		return nil, 0, err
+	}
+	height, err = readPages(allowance, func(token []byte) (page, int, error) {
+		response, err := n.service().ListPositions(ctx, &v1.ListPositionsRequest{Frozen: true, PageToken: token})
+		for _, row := range response.GetPositions() {
+			if (row.Account == "") == (row.Asset == "") {
+				return nil, 0, fmt.Errorf("%s doesn't list what is frozen", n.name())
+			}
+			all = append(all, Freeze{instruction.Account{Member: row.GetOwner(), ID: row.Account}, row.Asset})
+		}
+		return response, len(all), err
+	})
+	return all, height, err
+}

@@ -51,6 +51,39 @@ func newFreezingCommand(ofAccount, ofBond instruction.Kind, help cobra.Command) 
 	return command
 }
 
+func newFrozenCommand() *cobra.Command {
+	var d memberDesk
+	command := &cobra.Command{
+		Use:     "frozen --key FILE",
+		Short:   "List your frozen accounts and all frozen bonds, as CSV",
+		Long:    "List your frozen accounts and all frozen bonds, on the word of nodes with a third of stake. A supervisor gets every member's accounts.",
+		Example: "  tidewater frozen --key supervisor.key",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return d.run(command, func(ctx context.Context, c *client.Client, signer instruction.Signer) error {
+				all, err := c.Frozen(ctx, signer)
+				if err != nil {
+					return err
+				}
+				rows, objects := [][]string{{"member", "account", "isin"}}, []map[string]string{}
+				for _, f := range all {
+					object := map[string]string{"isin": f.ISIN}
+					if f.ISIN == "" {
+						object = map[string]string{"member": fmt.Sprint(f.Account.Member), "account": d.names.ShowAccount(f.Account)}
+					}
+					rows, objects = append(rows, []string{object["member"], object["account"], object["isin"]}), append(objects, object)
+				}
+				if d.json {
+					return cli.PrintJSON(command.OutOrStdout(), map[string]any{"frozen": objects})
+				}
+				return csv.NewWriter(command.OutOrStdout()).WriteAll(rows)
+			})
+		},
+	}
+	d.addFlags(command)
+	return command
+}
+
 func newCloseOutCommand() *cobra.Command {
 	return newOperatorsCommand(&instruction.Instruction{Kind: instruction.CloseOut}, cobra.Command{
 		Use:   "close-out --key FILE --ref REF --member NUMBER",

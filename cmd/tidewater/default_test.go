@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api/apitest"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
@@ -80,5 +81,27 @@ func TestACustodianDefaults(t *testing.T) {
 	expect("verify cash.json", "total 270000000.00", "")
 	for _, member := range []int{0, 77} {
 		expect(fmt.Sprint("statement --key 9.key --of ", member), "TAKE_OVER", "")
+	}
+}
+
+func TestAFrozenAccountIsListedOnlyToItsOwnerAndASupervisor(t *testing.T) {
+	chain, expect := openSupervisedDesk(t, 2000)
+	for i, order := range []string{"freeze --account 2/7", "freeze --account 3/1", "freeze --account 2/1", "thaw --account 2/1", "freeze --isin " + apitest.Bond} {
+		expect(fmt.Sprint(order, " --key 9.key --ref F", i, operators), "outcome settled", "")
+	}
+	public := expect("keygen user --plain --member 2 --out user.key", "", "")
+	expect("user add --key 2.key --ref U --name clerk --role read --accounts 0 --public-key "+public, "outcome settled", "")
+	for key, accounts := range map[string]string{"9.key": "2,7,\n3,1,\n", "2.key": "2,7,\n", "0.key": "", "user.key": ""} {
+		if got, want := expect("frozen --key "+key, "", ""), "member,account,isin\n"+accounts+",,"+apitest.Bond; strings.TrimSpace(got) != want {
+			t.Errorf("%s gets\n%s\nand not\n%s", key, got, want)
+		}
+	}
+	var pages []string
+	for listing := (ledger.Listing{Limit: 1}); len(pages) == 0 || listing.Token != nil; {
+		page := must.Get(chain.Nodes[0].Ledger().ListFrozen(listing, func(a instruction.Account) bool { return a.Member == 3 }))
+		pages, listing.Token = append(pages, page.Items[0].Account.ID+page.Items[0].Asset), page.Next
+	}
+	if got := strings.Join(pages, " "); got != "1 "+apitest.Bond {
+		t.Errorf("the pages of one row are %q", got)
 	}
 }

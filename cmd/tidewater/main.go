@@ -24,7 +24,7 @@ To try it, run "tidewater devnet", or follow docs/tutorial.md.`,
 	cli.AddGroup(root, "Look up and verify:", newStatusCommand(), newTradesCommand(), newCalendarCommand(), newAssetsCommand(), newMembersCommand(), newPositionsCommand(), newStatementCommand(), newExportCommand(), newAuthorisationCommand(), newVerifyCommand(), newHandoversCommand(), newTokenCommand())
 	cli.AddGroup(root, "Issue bonds and fund cash:", newRegisterCommand(), newIssueCommand(), newCouponCommand(), newRepayCommand(), newRedeemCommand(), newFundCommand(), newWithdrawCommand(), newTotalCommand(), newHoldersCommand())
 	cli.AddGroup(root, "Keys and membership:", newKeygenCommand(), newEncryptKeyCommand(), newPublicKeyCommand(), newAliasCommand(), newUserCommand(), newReplaceKeyCommand(), newPermitCommand(), newCosignCommand(), newAdmitCommand(), newSuspendCommand(), newReinstateCommand(), newAnnounceKeyCommand(), newObjectCommand(), newRestoreKeyCommand())
-	cli.AddGroup(root, "Handle a default:", newFreezeCommand(), newThawCommand(), newCloseOutCommand(), newMoveAccountsCommand(), newTakeOverListCommand(), newTakeOverCommand())
+	cli.AddGroup(root, "Handle a default:", newFreezeCommand(), newThawCommand(), newFrozenCommand(), newCloseOutCommand(), newMoveAccountsCommand(), newTakeOverListCommand(), newTakeOverCommand())
 	cli.AddGroup(root, "Govern the network:", newGovernanceCommand(), newAddValidatorCommand(), newSetStakeCommand(), newSetRelaysCommand(), newConvictCommand(),
 		newBuildCommand(), newUpgradeCommand(), newRetractCommand(), newSetOperatorsCommand(), newAppointCommand(), newDismissCommand(), newAssignCommand(), newAddHolidayCommand(), newSetCutOffsCommand(), newRestartCommand())
 	addNodeCommands(root)

@@ -4,6 +4,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -26,6 +27,7 @@ type NetworkFlags struct {
 	Dir, hosts       string
 	host, observers  int
 	seed, keepBlocks uint64
+	recoveryDelay    time.Duration
 	roundTrips       []time.Duration
 	approvedRelays   []stake.Index
 	weights          map[uint64]uint32
@@ -49,6 +51,7 @@ func (n *NetworkFlags) Add(flags *pflag.FlagSet) {
 		slices.Sort(n.approvedRelays)
 		return nil
 	})
+	flags.DurationVar(&n.recoveryDelay, "key-recovery-delay", 0, "the notice of a member's new key, and of a supervisor (default: 168h)")
 	flags.IntVar(&n.observers, "observers", 0, "run this many observers, for the members in turn; a bench's desks then use only them")
 	flags.Uint64Var(&n.seed, "seed", 0, "derives every key (default: a new one, or 1 with --hosts)")
 	flags.StringVar(&n.hosts, "hosts", "", "CSV file of the machines, with the columns host,region,runs (validators or desks)")
@@ -59,6 +62,9 @@ func (n *NetworkFlags) Add(flags *pflag.FlagSet) {
 func (n *NetworkFlags) Options(founded *workload.Workload) (options devnet.Options, err error) {
 	options = devnet.Options{Dir: n.Dir, Workload: founded, Seed: n.seed, KeepBlocks: n.keepBlocks, Host: n.host, RoundTrips: n.roundTrips, Weights: n.weights}
 	options.Observers, options.Settlement, options.ApprovedRelays = n.observers, n.settlement, n.approvedRelays
+	if options.RecoveryDelay = genesis.Milliseconds(n.recoveryDelay.Milliseconds()); options.RecoveryDelay.Duration() != n.recoveryDelay {
+		return options, errors.New("--key-recovery-delay: must be whole milliseconds, and under 49 days")
+	}
 	options.Parameters, err = n.parameters.Parameters("observers=true")
 	if err != nil || n.hosts == "" {
 		return options, err

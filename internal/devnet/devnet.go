@@ -44,6 +44,8 @@ type Options struct {
 	// It shows whether a real network would admit them, which is no gain to measure. It is off by default, because the
 	// audit takes such a refusal for a wrong outcome. Turn it on to test the quota. See journal/full-size.md.
 	DefaultQuotas bool
+	// RecoveryDelay is as in the genesis file's roles.
+	RecoveryDelay genesis.Milliseconds
 	// Weights are some members' shares of a block.
 	Weights map[uint64]uint32
 	// Seed derives all keys. Zero means the seed that is saved in Dir, or else a new one.

@@ -198,7 +198,7 @@ func newGenesis(options Options, secrets secrets) *genesis.File {
 	}
 	if len(file.Members) > 0 {
 		first := []uint64{file.Members[0].ID}
-		file.Roles = genesis.Roles{Issuers: first, CashAgents: first, Operators: first, OperatorThreshold: 1}
+		file.Roles = genesis.Roles{Issuers: first, CashAgents: first, Operators: first, OperatorThreshold: 1, RecoveryDelay: options.RecoveryDelay}
 	}
 	if !options.DefaultQuotas {
 		ledger.FitQuotas(file, ledger.Limits{Open: mostOpen(options.Workload.Transfers)})

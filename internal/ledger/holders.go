@@ -41,3 +41,35 @@ func (l *Ledger) ListHolders(listing Listing, asset string) (Page[Holding], erro
 	}
 	return Page[Holding]{at.Height, items, l.finish(at, &next)}, nil
 }
+
+// ListFrozen lists the frozen accounts, which have no asset, and then the frozen bonds, which have no account.
+// It leaves out the accounts that the reader may not see before it counts, so that not even a page's length tells of them.
+func (l *Ledger) ListFrozen(listing Listing, shows func(instruction.Account) bool) (Page[Holding], error) {
+	at, start, err := l.resume(listing.Token)
+	if err != nil {
+		return Page[Holding]{}, err
+	}
+	var items []Holding
+	var names state.Directory
+	named, seen := uint32(math.MaxUint32), uint64(0)
+	for _, figure := range at.Members.Frozen {
+		var item Holding
+		if account, bond, isAccount := figure.Frozen(); !isAccount {
+			item.Asset = state.AssetName(at.Assets.Codes[bond])
+		} else {
+			owner := at.Members.List[account.Member].ID
+			if named != account.Member {
+				names, _, _ = l.accountsAt(at, owner, "")
+			}
+			if named, item.Account = account.Member, (instruction.Account{Member: owner, ID: names.ID(account.Account)}); !shows(item.Account) {
+				continue
+			}
+		}
+		if len(items) == listing.Limit {
+			return Page[Holding]{at.Height, items, l.finish(at, &bookmark{number: seen})}, nil
+		} else if seen++; seen > start.number {
+			items = append(items, item)
+		}
+	}
+	return Page[Holding]{at.Height, items, l.finish(at, nil)}, nil
+}

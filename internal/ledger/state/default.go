@@ -40,6 +40,12 @@ func (u *Update) FreezeOnExchange(e *Exchange) instruction.Outcome {
 	return u.FreezeOn(bond, seller, buyer, e.SellersCash.For(seller), e.BuyersCash.For(buyer))
 }
 
+// Frozen returns what one of Oversight.Frozen is of: an account, or else a bond's index.
+func (f Figure) Frozen() (account Party, bond uint32, isAccount bool) {
+	subject := f % unsolicitedFigure
+	return PartyOf(uint64(subject)), uint32(subject), f-subject == frozenAccountFigure
+}
+
 // FreezeAccount carries out a Freeze or a Thaw.
 func (u *Update) FreezeAccount(account instruction.Account, frozen bool) instruction.Outcome {
 	member, known := u.Members.Index(account.Member)

@@ -51,7 +51,9 @@ func listIn[Page proto.Message](ctx context.Context, s *Server, queue *memberQue
 
 // ListPositions implements the schema.
 func (s *Server) ListPositions(ctx context.Context, request *v1.ListPositionsRequest) (*v1.ListPositionsResponse, error) {
-	if request.HoldersOf != "" {
+	if request.Frozen {
+		return s.listFrozen(ctx, request)
+	} else if request.HoldersOf != "" {
 		return s.listHolders(ctx, request)
 	} else if request.Pledged {
 		return s.listPledged(ctx, request)

@@ -54,3 +54,26 @@ func (s *Server) listHolders(ctx context.Context, request *v1.ListPositionsReque
 		return withOwners(page), err
 	})
 }
+
+func (s *Server) listFrozen(ctx context.Context, request *v1.ListPositionsRequest) (*v1.ListPositionsResponse, error) {
+	if request.Account != "" || request.Pledged || request.HoldersOf != "" {
+		return nil, invalid("frozen", "has no place beside account, pledged or holders_of")
+	}
+	token, err := s.caller(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return listFor(ctx, s, func(member uint64, view ledger.View) (*v1.ListPositionsResponse, error) {
+		seesAll := view.ShowsAll() && s.backend.Ledger.Membership().Supervises(token.Member, s.backend.Now().UnixMilli())
+		page, err := s.backend.Ledger.ListFrozen(ledger.Listing{Token: request.PageToken, Limit: positionsPerPage}, func(account instruction.Account) bool {
+			return seesAll || account.Member == member && view.ShowsAccount(account)
+		})
+		response := withOwners(page)
+		for _, row := range response.Positions {
+			if row.Account == "" {
+				row.Owner = nil
+			}
+		}
+		return response, err
+	})
+}

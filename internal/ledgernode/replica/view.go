@@ -146,6 +146,11 @@ func (r *Replica) ListHolders(listing ledger.Listing, asset string) (ledger.Page
 	return r.view.Load().ledger.ListHolders(listing, asset)
 }
 
+// ListFrozen lists the frozen bonds, and the frozen accounts that a reader may see.
+func (r *Replica) ListFrozen(listing ledger.Listing, shows func(instruction.Account) bool) (ledger.Page[ledger.Holding], error) {
+	return r.view.Load().ledger.ListFrozen(listing, shows)
+}
+
 // ListPledged lists what is pledged to a member.
 func (r *Replica) ListPledged(listing ledger.Listing) (ledger.Page[ledger.Holding], error) {
 	return r.view.Load().ledger.ListPledged(listing)

@@ -2417,6 +2417,9 @@ type ListPositionsRequest struct {
 	// An ISIN or a currency: list how much of it each member holds, for the bond's issuer or a supervisor. Each row has an
 	// owner and no account, and an owner's rows add up.
 	HoldersOf string `protobuf:"bytes,4,opt,name=holders_of,json=holdersOf,proto3" json:"holders_of,omitempty"`
+	// List what is frozen: each bond, as a row with only an asset, and each of the member's accounts, as one with only an owner
+	// and an account. A supervisor, which must name no member, gets all members' accounts.
+	Frozen bool `protobuf:"varint,5,opt,name=frozen,proto3" json:"frozen,omitempty"`
 	// As in GetStatusRequest.
 	AllowStale    bool `protobuf:"varint,14,opt,name=allow_stale,json=allowStale,proto3" json:"allow_stale,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2479,6 +2482,13 @@ func (x *ListPositionsRequest) GetHoldersOf() string {
 		return x.HoldersOf
 	}
 	return ""
+}
+
+func (x *ListPositionsRequest) GetFrozen() bool {
+	if x != nil {
+		return x.Frozen
+	}
+	return false
 }
 
 func (x *ListPositionsRequest) GetAllowStale() bool {
@@ -2713,7 +2723,7 @@ type Position struct {
 	Asset string `protobuf:"bytes,2,opt,name=asset,proto3" json:"asset,omitempty"`
 	// In minor units.
 	Quantity uint64 `protobuf:"varint,3,opt,name=quantity,proto3" json:"quantity,omitempty"`
-	// Only among what is pledged, and among holders: the member whose account it is.
+	// Only among what is pledged or frozen, and among holders: the member whose account it is.
 	Owner         *uint64 `protobuf:"varint,4,opt,name=owner,proto3,oneof" json:"owner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4748,14 +4758,15 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\x06fields\x18\x01 \x03(\v2!.tidewater.v1.Outcome.FieldsEntryR\x06fields\x1a9\n" +
 	"\vFieldsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa9\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc1\x01\n" +
 	"\x14ListPositionsRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\x02 \x01(\fR\tpageToken\x12\x18\n" +
 	"\apledged\x18\x03 \x01(\bR\apledged\x12\x1d\n" +
 	"\n" +
-	"holders_of\x18\x04 \x01(\tR\tholdersOf\x12\x1f\n" +
+	"holders_of\x18\x04 \x01(\tR\tholdersOf\x12\x16\n" +
+	"\x06frozen\x18\x05 \x01(\bR\x06frozen\x12\x1f\n" +
 	"\vallow_stale\x18\x0e \x01(\bR\n" +
 	"allowStale\"\x95\x02\n" +
 	"\x15ListPositionsResponse\x12)\n" +
