@@ -938,6 +938,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1345](bugs/bug-1345-a-misspelt-currency-was-blamed-on-its-amount.md) | a file's misspelt currency was blamed on its amount | mended |
 | [1285](bugs/bug-1285-a-first-uuid-can-wait-for-its-history.md) | a client's first UUID for a member could wait over 10 s | mended |
 | [1300](bugs/bug-1300-a-starved-relay-returns-slowly.md) | a relay that is short of cores returns slowly | **open** |
+| [1375](bugs/bug-1375-an-agent-never-started-after-a-restart.md) | an agent never started again after a restart of the network | mended |
+| [1376](bugs/bug-1376-a-restore-saved-no-handovers.md) | a restore from a bucket saved no handovers, so no restart could be drafted | mended |
 
 | What no design can mend | |
 |---|---|

@@ -349,3 +349,42 @@ func TestARestartEndsAStallAfterAHaltByMistakeWasTakenBack(t *testing.T) {
 	d.finish(d.succeed("restart draft --wait 0s"+files), "", survivors...)
 	d.expectNoReceiptLost()
 }
+
+// Bug 1375. The payment is made on the chain that the restart gives up, and the kept one has only the lock.
+func TestAnAgentGoesOnAfterARestartAndPaysOnce(t *testing.T) {
+	d := foundDisaster(t, 250, 1)
+	clitest.WriteText(t, d.dir, "banks.csv", "member,bic\n2,ALDRGB2L\n4,BRCHUS33\n")
+	startAgent := func(log string) {
+		d.running["agent"] = startProcess(t, d.dir, log+".log", "agent agent --key members/3.key --accounts banks.csv --folders bank --listen 127.0.0.1:0")
+		d.awaitLog(log, "msg=working")
+	}
+	payments := func() []string { return must.Get(filepath.Glob(d.dir + "/bank/outbox/*.xml")) }
+	d.start(d.homes...)
+	startAgent("first")
+	terms := " --ref T-1 --common-ref T-1 --from 2/1 --to 4/1 --isin XS0000000017 --quantity 7 --currency USD --amount 1 --no-wait --agent 3 --agent-url " +
+		regexp.MustCompile(`http://[0-9.:]+`).FindString(d.read("first.log"))
+	step := d.succeed("deliver --key members/2.key" + terms)
+	hashes := regexp.MustCompile(`(deliver|return)_hash +(\w+)`).FindAllStringSubmatch(step, 2)
+	d.stop("agent")
+	d.succeed("receive --key members/4.key" + strings.Split(terms, " --agent-url")[0] + " --deliver-hash " + hashes[0][2] + " --return-hash " + hashes[1][2])
+	d.stop(d.homes...)
+	d.shell("cp -a validators/0/ledger kept")
+	d.start(d.homes...)
+	startAgent("second")
+	waitFor(t, func() bool { return len(payments()) == 1 }, func() string { return d.read("second.log") })
+	d.stop("agent", d.homes[0])
+	d.shell("mv bank/outbox/*.xml payment.xml; cd validators/0; rm -r data ledger ../0.log; mv ../../kept ledger")
+
+	files := d.halt(d.homes...)
+	d.start(d.homes...)
+	d.awaitLog(d.homes[0], "msg=started")
+	d.finish(d.succeed("restart draft --wait 0s"+files), "", d.homes...)
+	d.await("status T-1 --key members/4.key", "locked")
+	startAgent("third")
+	clitest.WriteText(t, d.dir, "bank/inbox/answer.xml", "<FIToFIPmtStsRpt><TxInfAndSts><OrgnlUETR>"+inCreditTransfer.FindStringSubmatch(d.read("payment.xml"))[2]+
+		"</OrgnlUETR><TxSts>ACSC</TxSts></TxInfAndSts></FIToFIPmtStsRpt>")
+	d.await("status T-1 --key members/4.key", "settled")
+	if len(payments()) > 0 {
+		t.Error("it has been paid twice")
+	}
+}

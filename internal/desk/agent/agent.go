@@ -106,6 +106,13 @@ func (a *Agent) follow(ctx context.Context) error {
 		})
 	}
 	err := read(false)
+	if errors.Is(err, receipt.ErrGivenUp) { // A restart may have undone steps of any lock, and each is safe to take again.
+		a.Log.Warn("the network has been restarted, so the history is read again")
+		a.mutex.Lock()
+		a.next, a.locks = receipt.Cursor{}, map[instruction.RefKey]*lock{}
+		a.mutex.Unlock()
+		err = read(false)
+	}
 	for ; errors.Is(err, client.ErrStale) && pause(ctx, time.Second); err = read(false) {
 		a.Log.Warn("waiting for a block of the present", "why", err)
 	}

@@ -28,6 +28,8 @@ type Handovers struct {
 	saved uint32
 	// restarts is how many restarts the history had then.
 	restarts int
+	// cameAhead says that the history had handovers from elsewhere when it was opened, so saved has yet to be checked.
+	cameAhead bool
 	// stranded are handovers that were read intact, but can't be added to the history yet. An earlier handover is
 	// damaged, and must be fetched again first.
 	stranded []*epoch.Handover
@@ -48,7 +50,7 @@ func OpenHandovers(files disk.FS, data string, history *epoch.History, log *slog
 
 // ReadHandovers is OpenHandovers without any write, so another process may call it while the node runs.
 func ReadHandovers(files disk.FS, data string, history *epoch.History, log *slog.Logger) (*Handovers, error) {
-	h := &Handovers{files: files, directory: filepath.Join(data, HandoverDirectory), history: history}
+	h := &Handovers{files: files, directory: filepath.Join(data, HandoverDirectory), history: history, cameAhead: history.Latest().Number > 0}
 	names, err := files.List(h.directory)
 	if err != nil {
 		return nil, err
@@ -88,11 +90,11 @@ func readHandover(files disk.FS, path string) (*epoch.Handover, error) {
 
 // Save writes the handovers that the history has gained, and returns once they are on disk. Calls may not overlap.
 func (h *Handovers) Save() error {
-	if restarts := len(h.history.Cuts()); restarts > h.restarts {
+	if restarts := len(h.history.Cuts()); restarts > h.restarts || h.cameAhead {
 		if err := h.setAsideGivenUp(); err != nil {
 			return err
 		}
-		h.restarts = restarts
+		h.restarts, h.cameAhead = restarts, false
 	}
 	for _, next := range h.history.Handovers(h.saved, math.MaxInt) {
 		if err := disk.WriteFile(h.files, h.path(next), record.AppendChecksum(next.Append(nil), 0, 0)); err != nil {

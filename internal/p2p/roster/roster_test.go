@@ -112,6 +112,19 @@ func TestADamagedHandoverCostsNoOther(t *testing.T) {
 	}
 }
 
+// Bug 1376. `bucket restore` begins with the handovers of any handovers.json beside the genesis file.
+func TestHandoversThatTheHistoryHadAlreadyAreSavedToo(t *testing.T) {
+	n, genesisOnly := found(t)
+	changeThrice(n)
+	files, log, history := disk.NewMemory(), slog.New(slog.DiscardHandler), genesisOnly.Fork()
+	must.Succeed(t, history.Extend(n.History.Handovers(0, 1)[0]))
+	saved := must.Get(OpenHandovers(files, "/data", history, log))
+	must.Succeed(t, errors.Join(history.Extend(n.History.Handovers(1, 1)[0]), saved.Save()))
+	if must.Get(OpenHandovers(files, "/data", genesisOnly, log)); genesisOnly.Latest().Number != 2 {
+		t.Errorf("the disk leads to epoch %d", genesisOnly.Latest().Number)
+	}
+}
+
 func TestAHandoverThatIsSoundButUnreadableIsLeftAlone(t *testing.T) {
 	n, _ := found(t)
 	const path = "/data/handovers/0000000001"
