@@ -35,7 +35,7 @@ Random days against `naive` at five budgets failed on one day in 200. A `CANCEL`
 
 - Lock instructions count as rare kinds in a block's load, about 5.5 KB a trade. Load goes by the first byte and no version, and builds of version 3 must measure a block alike.
 - After a repayment, rounding can leave under a minor unit for each lock in the vault.
-- The audit replays a bench's workload, which has no locks, so it has no rules for them.
+- The audit replays a bench's workload, which has no locks, so [other rules](auditing-locks-and-defaults.md) judge them.
 
 ## Figures
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/cli"
 	"github.com/tidewater-clearing/tidewater/internal/devnet/workload"
 	"github.com/tidewater-clearing/tidewater/internal/lab/audit"
@@ -31,15 +32,7 @@ The audit shares no code with the node. The bench's report sums up the same verd
 			if err != nil {
 				return err
 			}
-			if !asJSON {
-				printFindings(command.OutOrStdout(), findings)
-			} else if err := cli.PrintJSON(command.OutOrStdout(), findings); err != nil {
-				return err
-			}
-			if broken := findings.Broken(); len(broken) > 0 {
-				return fmt.Errorf("broken: %s", strings.Join(broken, ", "))
-			}
-			return nil
+			return reportFindings(command, findings, asJSON)
 		},
 	}
 	flags := command.Flags()
@@ -48,6 +41,46 @@ The audit shares no code with the node. The bench's report sums up the same verd
 	flags.BoolVar(&asJSON, "json", false, "print JSON")
 	cli.Require(command, "workload")
 	return command
+}
+
+func newAuditFeedsCommand() *cobra.Command {
+	var genesisPath string
+	var asJSON bool
+	command := &cobra.Command{
+		Use:   "audit-feeds --genesis FILE < FEEDS",
+		Short: "Check members' feeds against the rules for locks and defaults",
+		Long: `Read a line of JSON for each member, whose "outcomes" are its whole feed. Each has the fields of a receipt's file, and
+its block's time as "block_ms". Give the feeds of all supervisors, issuers that repay, and members that a lock or a default concerns.`,
+		Example: "  tidelab audit-feeds --genesis genesis.json < feeds.jsonl",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			file, err := genesis.Load(genesisPath)
+			if err != nil {
+				return err
+			}
+			findings, err := audit.CheckFeeds(file, command.InOrStdin())
+			if err != nil {
+				return err
+			}
+			return reportFindings(command, findings, asJSON)
+		},
+	}
+	command.Flags().StringVar(&genesisPath, "genesis", "", "the network's genesis `FILE`")
+	command.Flags().BoolVar(&asJSON, "json", false, "print JSON")
+	cli.Require(command, "genesis")
+	return command
+}
+
+func reportFindings(command *cobra.Command, findings *audit.Findings, asJSON bool) error {
+	if !asJSON {
+		printFindings(command.OutOrStdout(), findings)
+	} else if err := cli.PrintJSON(command.OutOrStdout(), findings); err != nil {
+		return err
+	}
+	if broken := findings.Broken(); len(broken) > 0 {
+		return fmt.Errorf("broken: %s", strings.Join(broken, ", "))
+	}
+	return nil
 }
 
 func auditRecords(workloadDir, outsidePath string, records []string) (*audit.Findings, error) {

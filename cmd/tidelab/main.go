@@ -19,7 +19,7 @@ func main() {
 
 docs/bench.md describes workloads and their results.`,
 	}
-	cli.AddGroup(root, "On real processes:", newWorkloadCommand(), newBenchCommand(), newReportCommand(), newAuditCommand())
+	cli.AddGroup(root, "On real processes:", newWorkloadCommand(), newBenchCommand(), newReportCommand(), newAuditCommand(), newAuditFeedsCommand())
 	cli.AddGroup(root, "In the simulator:", newSimCommand())
 	children := &cobra.Command{Use: "devnet", Hidden: true}
 	children.AddCommand(cli.NewChildCommands(devnet.Rig{Corrupt: live.Corrupt, Upgraded: next.Versions(), Flawed: next.Flawed})...)

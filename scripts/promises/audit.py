@@ -10,6 +10,8 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
+from market import desk_feeds
+from notes import Line
 from record import REF_USED, Record, Verdict, may_stay_open, read_lines
 
 # The audit's names for some of its verdicts, and those of PROMISES.md. Its other verdicts on safety go together as `audit`.
@@ -31,18 +33,30 @@ def copy_of(record: Record) -> Iterator[str]:
         yield directory
 
 
+def adopt(theirs: Line, name: str) -> Verdict:
+    verdict = Verdict(name)
+    verdict.checked, verdict.note = theirs["checked"], theirs.get("note", "")
+    verdict.failures = [(example,) for example in theirs.get("counterexamples", [])]
+    verdict.failures += [()] * (theirs["failed"] - len(verdict.failures))
+    return verdict
+
+
+def feeds(record: Record, tidelab: str | Path) -> list[Verdict]:
+    """Its rules for locks and defaults."""
+    lines = "".join(json.dumps(feed) + "\n" for feed in desk_feeds(record))
+    result = subprocess.run([tidelab, "audit-feeds", "--json", "--genesis", record.hosts[0] / "genesis.json"], input=lines, capture_output=True, text=True)
+    if not result.stdout:
+        raise SystemExit(f"the audit of the feeds has failed: {result.stderr}")
+    return [adopt(theirs, theirs["name"]) for theirs in json.loads(result.stdout)["verdicts"]]
+
+
 def check(record: Record, tidelab: str | Path) -> list[Verdict]:
     with copy_of(record) as directory:
         result = subprocess.run([tidelab, "audit", "--json", "--workload", record.workload, directory], capture_output=True, text=True)
     if not result.stdout:
         raise SystemExit(f"the audit has failed: {result.stderr}")
     found = {theirs["name"]: theirs for theirs in json.loads(result.stdout)["verdicts"] if theirs["kind"] == "safety"}
-    verdicts, rest = {name: Verdict(name) for name in NAMES.values()}, Verdict("audit")
-    for name, ours in NAMES.items():
-        theirs, verdict = found.pop(name), verdicts[ours]
-        verdict.checked, verdict.note = theirs["checked"], theirs.get("note", "")
-        verdict.failures = [(example,) for example in theirs.get("counterexamples", [])]
-        verdict.failures += [()] * (theirs["failed"] - len(verdict.failures))
+    verdicts, rest = {ours: adopt(found.pop(name), ours) for name, ours in NAMES.items()}, Verdict("audit")
     for theirs in found.values():
         rest.expect(not theirs["failed"], theirs)
     expect_no_full_quota(record, verdicts["outcomes"])

@@ -8,14 +8,15 @@ from typing import NamedTuple
 import clock
 from afterwards import desk_receipts
 from notes import Line, ms_of
-from office import MEMBERS
+from office import DESKS, MEMBERS
 from record import Record, Verdict
 
 TOPICS = "commands", "send-again", "void", "dates", "holds", "parts", "priority", "cancellation", "record-times", "repayments", "large-payout"
 TOPICS += "messages", "verified", "revocation", "offices", "notices", "retraction", "conviction", "users"
 TOPICS += "marks", "dispatches", "links", "repos", "pledges", "claims", "register", "modify", "shared-cash", "withdrawals", "sweeps", "proven-totals", "bucket"
-TOPICS += "colleagues", "lasting-debts", "drafts", "set-cutoffs", "standbys"
-TRADES = "FOP", "DVP", "PAY", "DELIVER", "RECEIVE", "DELIVER_FREE", "RECEIVE_FREE", "PLEDGE", "END_PLEDGE", "CLAIM", "SWEEP", "ASK_WITHDRAWAL"
+TOPICS += "colleagues", "lasting-debts", "drafts", "set-cutoffs", "standbys", "locks", "defaults"
+TRADES = "FOP", "DVP", "PAY", "DELIVER", "RECEIVE", "DELIVER_FREE", "RECEIVE_FREE", "PLEDGE", "END_PLEDGE", "CLAIM", "SWEEP", "ASK_WITHDRAWAL", "TAKE_OVER"
+VAULT = "~pledge~lock"
 Positions = dict[tuple[str, str], int]
 
 
@@ -38,6 +39,11 @@ def legs(outcome: Line) -> list[tuple[str, str, int]]:
     if outcome.get("leg") == "closing":
         quantity, amount = -quantity, -amount
     seller, buyer = [("from", "isin", -quantity), ("from", "currency", amount)], [("to", "isin", quantity), ("to", "currency", -amount)]
+    if kind == "DELIVER_FREE" and "agent" in outcome:
+        locked = int(outcome["quantity"]) * {"locked": 1, "returned to the seller": -1}.get(outcome.get("step") or outcome["outcome"], 0)
+        return [("from", "isin", -locked), ("vault", "isin", locked - quantity)]
+    if kind in ("PLEDGE", "END_PLEDGE", "TAKE_OVER") and "isin" not in outcome:
+        kind = "PAY"
     if kind in ("COUPON", "REPAY"):
         return [("from", "currency", -amount if "step" in outcome else amount)]
     if kind in ("PAY", "FUND", "INTEREST", "PRINCIPAL", "WITHDRAW", "ASK_WITHDRAWAL", "SWEEP", "CLAIM"):
@@ -47,6 +53,8 @@ def legs(outcome: Line) -> list[tuple[str, str, int]]:
 
 def movements(feed: Line) -> Iterator[Movement]:
     for outcome in feed["outcomes"]:
+        if "agent" in outcome:
+            outcome = outcome | {"vault_member": outcome["from_member"], "vault_account": outcome["from_account"] + VAULT}
         for side, asset, quantity in legs(outcome):
             if quantity and outcome.get(f"{side}_member") == str(feed["member"]):
                 account = asset == "currency" and outcome.get(f"{side}_cash_account") or outcome[f"{side}_account"]
@@ -109,7 +117,7 @@ def closing(record: Record) -> list[Verdict]:
     verdict, feeds, closings = Verdict("books"), whole_feeds(record), {line["member"]: line for line in record.notes("closing")}
     doubtful = {str(number) for number, line in {line["number"]: line for line in record.notes("story")}.items() if not line["is_over"]}
     doubtful |= {"0", "WITHDRAWALS"} if doubtful else set()
-    for member in MEMBERS if record.notes("finished") else ():
+    for member in sorted({*MEMBERS, *(member for member in feeds if member in DESKS)}) if record.notes("finished") else ():
         verdict.expect(member in closings and member in feeds, "member", member, "got no statements, or no feed")
         if member in closings and member in feeds:
             ours = kept(record.polls, member)

@@ -4,6 +4,7 @@ from dataclasses import dataclass, replace
 
 import collateral_stories
 import day_stories
+import default_stories
 import gateway_stories
 import governance_stories
 import mishaps
@@ -72,6 +73,10 @@ COLLATERAL = Case(
     mishaps.outages, 18, 400, workload="", network="--day 15s --dvp-cutoff 16:00 --block-interval 600ms",
     stories=(*day_stories.AT_CUT_OFFS, *MARKET),
 )
+DEFAULT = Case(
+    mishaps.outages, 10, 50, workload="--stake equal --members 10", stories=default_stories.PLOTS,
+    network=f"--day 15s --block-interval 600ms --key-recovery-delay {default_stories.NOTICE_SECONDS}s",
+)
 BUCKET = Case(mishaps.into_a_bucket, 7, 2500, 190, workload="--stake equal --random-refs 0.25 --members 20", network=DAYS + PRUNING, reuses=True, told_once=STORIES, bucket=Bucket)
 FORGERY = Case("", 18, 200, 60, workload="", network="--observers 1", probe="--observer", beyond="over a third forges")
 CASES = {
@@ -97,6 +102,8 @@ CASES = {
     "lasting-debts": Case(mishaps.absence, 7, 100, 110, workload="--stake equal", network="--day 1s --block-interval 600ms", told_once=[collateral_stories.lasting_debt] * 2),
     # The load ends before the first cut-off, since the audit knows none that operators set.
     "set-cutoffs": Case(mishaps.power_cuts, 7, 500, 12, workload="--stake equal", network="--day 16s --block-interval 600ms", probe="--no-issuer", told_once=[day_stories.new_cut_offs]),
+    "default": DEFAULT,
+    "default-power": replace(DEFAULT, faults=mishaps.power_cuts, validators=7),
     "drafts": Case(mishaps.thirds, 18, 200, network="--day 1h", stories=[trade_stories.drafts]),
     "standbys": Case(mishaps.with_standbys, 7, 1000, 190, workload="--stake equal --lifecycle 0.3", network=DAYS + " --round-trips 0s", told_once=MARKET, standbys=Standbys),
     "twin-roulette": Case(roulette.of_validators, 4, 1000, roulette.SECONDS, stakes=roulette.STAKES, network="--round-trips 0s", standbys=roulette.Roulette),

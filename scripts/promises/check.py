@@ -24,7 +24,7 @@ from record import Record
 def judges(program, genesis, tidelab):
     """Each takes a record, and gives some verdicts."""
     of_the_bench = [receipts.check, partial(receipts.signatures, program=program, genesis=genesis), blocks.check, partial(audit.check, tidelab=tidelab), audit.proven_positions, epochs.check, progress.check, bounds.check]
-    return [*of_the_bench, *polled.CHECKS, issuer.check, *books.CHECKS, *market.CHECKS, replies.check, *afterwards.CHECKS, alarms.check]
+    return [*of_the_bench, *polled.CHECKS, issuer.check, *books.CHECKS, *market.CHECKS, partial(audit.feeds, tidelab=tidelab), replies.check, *afterwards.CHECKS, alarms.check]
 
 
 def judge(record, program, genesis, tidelab):

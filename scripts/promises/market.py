@@ -9,7 +9,7 @@ from books import legs, movements, time_of, whole_feeds
 from collateral_stories import CASH
 from days import Calendar
 from notes import Line, ms_of
-from office import ISSUER, MEMBERS
+from office import DESKS, ISSUER, MEMBERS
 from record import Record, Verdict, as_of
 
 Ref = tuple[str, str]
@@ -21,7 +21,7 @@ FAILING = {"awaiting securities": "failing for lack of securities", "partly sett
 
 
 def desk_feeds(record: Record) -> list[Line]:
-    return [feed for member, feed in whole_feeds(record).items() if member in MEMBERS]
+    return [feed for member, feed in whole_feeds(record).items() if member in DESKS]
 
 
 def histories(record: Record) -> dict[Ref, list[Line]]:
@@ -69,7 +69,7 @@ def pledges(record: Record) -> list[Verdict]:
     for outcome in (outcome for feed in desk_feeds(record) for outcome in feed["outcomes"]):
         for side, _, quantity in legs(outcome):
             taker = outcome.get(f"{side}_account", "").partition(PLEDGED)[2]
-            if taker and quantity < 0:
+            if taker.isdigit() and quantity < 0:
                 verdict.expect(outcome["kind"] == "PRINCIPAL" or (outcome["kind"], outcome["sender"]) == ("END_PLEDGE", taker), outcome)
     return [verdict]
 
@@ -95,7 +95,7 @@ def totals(record: Record) -> list[Verdict]:
     verdict, feeds = Verdict("conservation"), {feed["member"]: feed for feed in desk_feeds(record)}
     for feed in feeds.values():
         overdrafts(verdict, feed)
-    if len(feeds) == len(MEMBERS):
+    if feeds.keys() >= set(MEMBERS):
         created = list(changes_of_supply(feeds[ISSUER]))
         proven = [outcome for outcome in feeds[ISSUER]["outcomes"] if outcome["kind"] == "TOTAL" and outcome.get("outcome") == "settled"]
         for total in proven:

@@ -19,6 +19,8 @@ from notes import Line, note, now_ms, spawn
 from signer import Signer
 
 ISSUER, SELLER, BUYER, FORGETFUL, ISO_SELLER, ISO_BUYER = MEMBERS = (1000, 1001, 1002, 1003, 1004, 1005)
+# Stories admit more members, which have numbers from here too.
+DESKS = range(1000, 10_000)
 OPERATOR, CURRENCY, ACCOUNTS = 0, "SEK", 200
 KILLED_SHARE, REPEATS, PAST_DAYS = 0.4, 120, 3
 # What a repeat of a command must say again: of an ending, and of an instruction that may have moved on since.
@@ -58,6 +60,8 @@ class Office:
         self.stopped = threading.Event()
         self.processes: set[subprocess.Popen] = set()
         self.done: list[tuple[int, str, Line]] = []
+        # The other members whose books are closed, and whose feeds are read back.
+        self.guests: list[int] = []
         genesis = json.loads((data / "genesis.json").read_text())
         calendar = Calendar(genesis)
         self.first_ms, self.day_ms, self.day, self.date = calendar.first_ms, calendar.day_ms, calendar.day, calendar.date
@@ -142,6 +146,14 @@ class Office:
         note("command", desk=desk, words=words, asked_unix_ms=began, status=process.returncode, answer=answer, errors=errors[-400:])
         return answer
 
+    def text(self, desk: int, words: str) -> str | None:
+        """What a command prints that has no JSON, unless it fails."""
+        process = self.start(desk, f"{words} --timeout 15s", subprocess.PIPE)
+        printed, errors = process.communicate()
+        self.processes.discard(process)
+        note("command", desk=desk, words=words, asked_unix_ms=now_ms(), status=process.returncode, answer={}, errors=errors[-400:])
+        return None if process.returncode else printed
+
     def insist(self, desk: int, words: str, is_enough: Callable[[Line], bool] = has_receipt) -> Line:
         tries = itertools.count()
         while True:
@@ -189,7 +201,7 @@ class Office:
         """Runs old commands again, first those that left something open, and fetches the statements."""
         old = sorted(random.sample(self.done, len(self.done)), key=lambda command: command[2]["status"] == "final")
         old = old[: REPEATS // 2] + old[REPEATS // 2 :][-REPEATS // 2 :]
-        join([spawn(self.run_again, old[clerk::4]) for clerk in range(4)] + [spawn(self.close_books, member) for member in MEMBERS], seconds)
+        join([spawn(self.run_again, old[clerk::4]) for clerk in range(4)] + [spawn(self.close_books, member) for member in (*MEMBERS, *self.guests)], seconds)
         note("finished")
 
     def stop(self) -> None:

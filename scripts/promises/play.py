@@ -145,7 +145,7 @@ def play(case: Case, programs: Path, seed: int, stack: contextlib.ExitStack) -> 
     nodes, keys = Nodes(read_addresses(data)), [data / f"members/{member}.key" for member in (*SAMPLED_MEMBERS, canaries.MEMBER)]
     if nodes.await_receipt(Signer(keys[-1], run["chain_id"]), canaries.BOND) and clerks:
         clerks.finish(DESKS_SECONDS)
-        keys += [Path(f"desks/{member}/key") for member in MEMBERS]
+        keys += [Path(f"desks/{member}/key") for member in (*MEMBERS, *clerks.office.guests)]
     if clerks:
         clerks.office.stop()
     nodes.read_chain()
