@@ -173,6 +173,22 @@ func TestANodeGainsNothingByWithholdingAConfirmedRestart(t *testing.T) {
 	})
 }
 
+// Bug 1378. A relay that has failed counts as out of reach for a while, and it may be the only archive.
+func TestAClientThatLearnsAConfirmedRestartBlamesNoRelay(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		chain := startChain(t, 3)
+		id := chain.Restart()
+		chain.Run(testInterval)
+		c := startClient(t, Options{Genesis: chain.Genesis, Nodes: nodesOf(chain), ConfirmedRestarts: []genesis.Hash{id}})
+		must.Succeed(t, c.Ready(testContext(t)))
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		if c.lastFailure != nil {
+			t.Error(c.lastFailure)
+		}
+	})
+}
+
 func TestACursorOfTheLostChainIsRefused(t *testing.T) {
 	bubble.Run(t, func(t *testing.T) {
 		var desk Options

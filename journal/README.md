@@ -941,6 +941,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1300](bugs/bug-1300-a-starved-relay-returns-slowly.md) | a relay that is short of cores returns slowly | **open** |
 | [1375](bugs/bug-1375-an-agent-never-started-after-a-restart.md) | an agent never started again after a restart of the network | mended |
 | [1376](bugs/bug-1376-a-restore-saved-no-handovers.md) | a restore from a bucket saved no handovers, so no restart could be drafted | mended |
+| [1377](bugs/bug-1377-many-funded-trades-wait-longer.md) | hostile members delay other trades for longer than in version 3 | **open** |
+| [1378](bugs/bug-1378-a-new-client-blamed-relays-for-a-restart.md) | a client that learnt of a confirmed restart took its relays for failed | mended |
 
 | What no design can mend | |
 |---|---|

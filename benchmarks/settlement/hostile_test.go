@@ -63,7 +63,7 @@ func accountOf(member, id int) instruction.Account {
 var stranger, empty, alsoEmpty = accountOf(179, 0), accountOf(179, 1), accountOf(179, 2)
 
 func (h *hostile) openMarket() *market {
-	holdings, accounts := []ledger.Holding{{Account: stranger, Asset: "USD", Quantity: 1000}}, []ledger.Account{{Account: empty}, {Account: alsoEmpty}}
+	holdings, accounts := []ledger.Holding{{Account: stranger, Asset: "USD", Quantity: 1 << 20}}, []ledger.Account{{Account: empty}, {Account: alsoEmpty}}
 	hold := func(member, id int, asset string, quantity uint64) {
 		holdings = append(holdings, ledger.Holding{Account: accountOf(member, id), Asset: asset, Quantity: quantity})
 	}
@@ -189,6 +189,36 @@ func TestNoNumberOfHostileMembersAtMidnightDelaysAStrangersFundedPayment(t *test
 		if late, _ := h.play(t, m, midnight, 3); late > 0 {
 			t.Errorf("%d members make the stranger's payment %v s late", members, late)
 		}
+	}
+}
+
+// The stranger has more due than its share of those that overtake.
+func TestTenHostileMembersDelayAStrangersManyFundedPaymentsByAtMostTwoSeconds(t *testing.T) {
+	testkit.Slow(t)
+	if openbug.Fails(t, 1377, "s late") {
+		return
+	}
+	const count = 8000
+	h := &hostile{Rand: rand.New(rand.NewPCG(3, 3)), load: easy, members: 10}
+	m := h.openMarket()
+	trades := h.draw(h.members*(m.Limits.Open+m.Limits.Borrowed), midnight)
+	for i := range count {
+		trades = append(trades, probes(i, midnight)[0])
+	}
+	m.enter(trades)
+	m.now = midnight - 2*interval
+	for settled := 0; settled < count; {
+		for _, leaf := range m.pair() {
+			if _, isProbe := numberOf(leaf); isProbe && leaf.Outcome == instruction.Settled {
+				settled++
+			}
+		}
+		if m.now > midnight+hour {
+			t.Fatalf("only %d payments have settled in an hour", settled)
+		}
+	}
+	if late := float64(m.now-midnight) / 1000; late > 2 {
+		t.Errorf("the last is %v s late", late)
 	}
 }
 

@@ -1,0 +1,25 @@
+# Bug 1377: hostile members delay other trades for longer than in version 3
+
+**Known issue.** No ending changes. The last check found that `docs/security.md` had been reworded twice, and that no bug listed either.
+
+| Ten hostile members delay | `76608ced` promised | It now says |
+|---|---|---|
+| A funded trade | 2 s | 2 s, if its sender has up to 91 due in a block |
+| Any other trade, during the day | 10 s | 30 s |
+
+**The first is a real loss.** The old promise for *any number* of members rested on those 91 too, though only the journal said so. But the one for ten did not. We gave a stranger many funded payments that fall due with a hostile night, in blocks of 2 s. Each figure is one run, and is a count of blocks, so no machine changes it.
+
+| The stranger has due | Ten members have | `76608ced` | `0ad748d0` |
+|---|---|---|---|
+| 1,400 | funded payments, or a gridlock, at midnight | 0 s | 0 s |
+| 8,000 | funded payments at midnight | 2 s | **8 s** |
+| 8,000 | a gridlock at midnight | 0 s | **6 s** |
+| 8,000 | a gridlock during the day | 0 s | 0 s |
+
+**Cause.** A backlog now begins with a part of a block's budget, which keeps transfers on time. So judging a night takes longer. [Bug 1087](bug-1087-a-funded-trade-waited-for-a-nights-judging.md) lets each member's share of 16,384 trades overtake in the night's first block, which among eleven is 1,489. The rest wait for the judging.
+
+**Not mended.** A share could overtake in each block of the judging, and not only in the first. That changes outcomes' order, and came too late to be checked.
+
+The second row is the price of netting all due trades at once: see [hostile-nights.md](../hostile-nights.md) and [bug 287](bug-287-netting-waits-for-a-hostile-night.md).
+
+**Test.** `TestTenHostileMembersDelayAStrangersManyFundedPaymentsByAtMostTwoSeconds` is expected to fail. `BenchmarkHostile/ten/holds` shows the second row.
