@@ -37,6 +37,8 @@ type Directory struct {
 	HasTwin bool
 	// Former are keys that validators once had. A caller that shows such a key can get an introduction, but no link.
 	Former map[genesis.Key]stake.Index
+	// IsGuest, if not nil, reports whether a validator has no right to a link here: see NewGuestRation. Any goroutine may call it.
+	IsGuest func(stake.Index) bool
 }
 
 // directory is a Directory that is ready for handshakes.

@@ -106,10 +106,14 @@ func (t *Transport) call(ctx context.Context, socket net.Conn, want stake.Index,
 func (t *Transport) answer(ctx context.Context, socket net.Conn, visit *visit) (s *stream, caller stake.Index, err error) {
 	known := t.directory.Load()
 	s = &stream{socket: corkedSocket{Conn: socket}, ours: known.Key}
+	var seated bearer
 	config := newTLS(known.certificate, func(protocol string, theirs genesis.Key) error {
 		index, found := t.holderOf(known, bearer{theirs, protocol})
 		if s.theirs, caller = theirs, index; !found {
 			return errStranger
+		}
+		if b := (bearer{theirs, protocol}); b != seated && t.isGuest(b) && !visit.lobby.guests.ration.Allow() {
+			return errors.New("it has not waited its turn among the guests")
 		}
 		return nil
 	}, t.protocols.link, t.protocols.introduction)
@@ -128,14 +132,17 @@ func (t *Transport) answer(ctx context.Context, socket net.Conn, visit *visit) (
 		if err := t.protocols.checkOffer(hello.SupportedProtos); err != nil {
 			return nil, err
 		}
+		queue := visit.lobby.strangers
 		if b, found := t.bearerOf(hello.SupportedProtos, t.protocols.link, t.protocols.introduction); found && t.isBanned(b) {
 			return nil, errors.New("it is banned") // To hang up after the handshake would cost that, and have it call again at once.
 		} else if found && visit.sit(b) {
-			return nil, nil
+			if seated, queue = b, visit.lobby.guests; !t.isGuest(b) {
+				return nil, nil
+			}
 		}
 		s.socket.shift.pause()
 		defer s.socket.shift.resume()
-		return nil, visit.stand(ctx)
+		return nil, queue.wait(ctx)
 	}
 	s.tls = gate.Server(&s.socket, config)
 	err = s.handshake(ctx, t.handshakes)

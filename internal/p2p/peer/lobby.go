@@ -76,6 +76,17 @@ func (t *Transport) isBanned(b bearer) bool {
 	return time.Now().Before(l.bannedUntil)
 }
 
+// NewGuestRation returns the limit on the calls that a relay answers from all the leaves that are not entitled to it. It serves
+// only four of those, and an honest leaf tries it only if all its own relays are down. But 400 faulty leaves that call 200
+// relays each would keep every machine busy with handshakes, and then with what they send.
+func NewGuestRation() *rate.Limiter { return rate.NewLimiter(2, 16) }
+
+func (t *Transport) isGuest(b bearer) bool {
+	known := t.directory.Load()
+	holder, _ := t.holderOf(known, b)
+	return b.protocol == t.protocols.link && known.IsGuest != nil && known.IsGuest(holder)
+}
+
 // holderOf returns whose key a caller shows. A key that has been replaced is good only for an introduction.
 func (t *Transport) holderOf(known *directory, b bearer) (stake.Index, bool) {
 	index, found := known.indexes[b.key]
@@ -88,12 +99,26 @@ func (t *Transport) holderOf(known *directory, b bearer) (stake.Index, bool) {
 // A lobby holds the inbound connections whose handshakes are under way.
 type lobby struct {
 	places *gate.Places
-	// Callers without a pass wait in line for strangers, which rations the work of answering them.
-	line      *semaphore.Weighted
-	strangers *rate.Limiter
+	// strangers is for the callers without a pass, and guests for those with one but no right to a link.
+	strangers, guests line
 
 	mutex sync.Mutex
 	seats map[bearer]*seat
+}
+
+// A line rations the work of answering some callers.
+type line struct {
+	head   *semaphore.Weighted
+	ration *rate.Limiter
+}
+
+// wait returns when it is a caller's turn.
+func (l line) wait(ctx context.Context) error {
+	if err := l.head.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer l.head.Release(1)
+	return l.ration.Wait(ctx)
 }
 
 // A seat is one bearer's own place.
@@ -114,7 +139,8 @@ type visit struct {
 func newLobby() *lobby {
 	return &lobby{
 		places: gate.NewPlaces(maxHandshakes), seats: map[bearer]*seat{},
-		line: semaphore.NewWeighted(1), strangers: rate.NewLimiter(rate.Every(strangerGap), strangerBurst),
+		strangers: line{semaphore.NewWeighted(1), rate.NewLimiter(rate.Every(strangerGap), strangerBurst)},
+		guests:    line{semaphore.NewWeighted(1), NewGuestRation()},
 	}
 }
 
@@ -143,15 +169,6 @@ func (v *visit) sit(b bearer) bool {
 	v.place.Leave()
 	v.seat, own.taker = own, v
 	return true
-}
-
-// stand waits until it is the turn of a caller that has no seat.
-func (v *visit) stand(ctx context.Context) error {
-	if err := v.lobby.line.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	defer v.lobby.line.Release(1)
-	return v.lobby.strangers.Wait(ctx)
 }
 
 // leave gives up the caller's place or seat. It may be called again.

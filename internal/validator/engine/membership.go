@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"crypto/ed25519"
 	"fmt"
 	"slices"
 	"time"
@@ -91,6 +92,19 @@ func (e *Engine) drawWith(peer stake.Index) entitlement.Draw {
 	return e.draws.Between(epochs.Shown(e.self, e.keys), epochs.Key(peer))
 }
 
+// guestTest returns a test for the leaves that the roster's latest table doesn't entitle to this relay, or nil if it is none.
+func (e *Engine) guestTest(own ed25519.PrivateKey) func(stake.Index) bool {
+	known, self, draws := e.roster, e.self, &e.draws
+	network, err := e.config.History.Network(chain.Alone(known.Latest.Number))
+	if err != nil || int(self) >= network.Table.Len() || !network.IsRelay(self) {
+		return nil
+	}
+	return func(peer stake.Index) bool {
+		draw := func() entitlement.Draw { return draws.Between(own, known.Key(peer)) }
+		return !known.IsRelay(peer) && int(peer) < network.Table.Len() && !entitlement.TermsFor(network, peer).Entitle(self, draw)
+	}
+}
+
 // hearOf notes a final block that an introduction has proved. If a change was pending after that block, the history
 // must know the change already.
 func (e *Engine) hearOf(proof *chain.Finality) {
@@ -179,7 +193,9 @@ func (e *Engine) applyRoster(now time.Time) {
 	}
 	e.stale = e.stale || wasIdle
 	e.warnIfIndispensable()
-	e.config.Transport.Update(e.roster.Directory(e.self, e.keys))
+	directory := e.roster.Directory(e.self, e.keys)
+	directory.IsGuest = e.guestTest(directory.Key)
+	e.config.Transport.Update(directory)
 	e.keepLinks()
 	e.lookForKeys()
 	e.tellTable(now)

@@ -15,6 +15,7 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"slices"
+	"sync"
 
 	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 	"github.com/oasisprotocol/curve25519-voi/primitives/x25519"
@@ -27,12 +28,18 @@ import (
 // A Draw is a random number that two validators share, and that no other can work out.
 type Draw uint64
 
-// Draws works out one validator's draws, and remembers them, since each takes about 60 µs. The zero value is ready.
-type Draws struct{ known map[[2]genesis.Key]Draw }
+// Draws works out one validator's draws, and remembers them, since each takes about 60 µs. The zero value is ready,
+// and is safe for concurrent use.
+type Draws struct {
+	mutex sync.Mutex
+	known map[[2]genesis.Key]Draw
+}
 
 // Between returns the draw of two network keys. It is the same whichever of the two is the secret one.
 func (d *Draws) Between(own ed25519.PrivateKey, other genesis.Key) Draw {
 	pair := [2]genesis.Key{genesis.Key(own[ed25519.SeedSize:]), other}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
 	draw, known := d.known[pair]
 	if !known {
 		if d.known == nil {
