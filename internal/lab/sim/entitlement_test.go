@@ -79,6 +79,29 @@ func TestARelayServesOnlyAFewOfTheLeavesThatVoteEverywhere(t *testing.T) {
 	}
 }
 
+func TestACrowdOfLeavesThatVoteEverywhereGetsFewHandshakes(t *testing.T) {
+	const relays, leaves, seconds = 40, 80, 4
+	w := unstarted(t, withRelays(relays), slices.Concat(slices.Repeat([]uint64{1000}, relays), slices.Repeat([]uint64{50}, leaves))...)
+	w.expectLiars()
+	w.warmUp()
+	liars := stake.SetOf(w.network.Table.Largest()[relays:]...)
+	w.liars.launch(adversary.Plot{Accomplices: liars}, liars, adversary.Equivocate)
+	w.run(seconds * time.Second)
+	must.Succeed(t, w.failure)
+	var guests [relays]int
+	for leaf := range liars.All() {
+		own := w.relaysOf(w.machines[leaf])
+		for relay := range stake.Index(relays) {
+			if !own.Has(relay) {
+				guests[relay] += w.machines[relay].process.link(leaf).connections
+			}
+		}
+	}
+	if most := slices.Max(guests[:]); most > 16+2*seconds || most < 16 {
+		t.Errorf("a relay has taken %d calls of guests", most)
+	}
+}
+
 // Each leaf greets the three relays that are left again and again, with its votes, and they have room for only four guests.
 func TestNoRelayBansALeafThatLooksForUplinksInAStall(t *testing.T) {
 	w := unstarted(t, withRelays(manyRelays), amongManyRelays(slices.Repeat([]uint64{100}, 60)...)...)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/p2p/gate/gatetest"
 	"github.com/tidewater-clearing/tidewater/internal/p2p/peer"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/testkit"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
@@ -193,4 +194,31 @@ func TestABannedPeerThatShowsItsPassGetsNoHandshake(t *testing.T) {
 		socket.Close()
 	}
 	t.Error("it completed the handshake")
+}
+
+// A caller that shows no pass can't be made to wait, so it is refused.
+func TestGuestsHandshakesAreRationedWithOrWithoutAPass(t *testing.T) {
+	for _, hasPass := range []bool{true, false} {
+		const guests = 20
+		r := record(t, 2+guests)
+		r.update(0, func(d *peer.Directory) { d.IsGuest = func(caller stake.Index) bool { return caller >= 2 } })
+		began, links := time.Now(), 0
+		for _, guest := range r.Configs[2:] {
+			config := gatetest.Config(fmt.Sprintf("tidewater/1/%x", guest.ChainID), gatetest.Certificate(guest.Key.Public().(ed25519.PublicKey), guest.Key, 0))
+			if hasPass {
+				config.NextProtos = append(config.NextProtos, peer.NewPass(guest.Key, config.NextProtos[0], 0))
+			}
+			socket := must.Get(tls.Dial("tcp", r.victim(), config))
+			defer socket.Close()
+			must.Get(socket.Write([]byte{255, 0, 0, 0})) // A link answers a goodbye with its own.
+			if _, err := socket.Read(make([]byte, 1)); err == nil {
+				links++
+			}
+		}
+		ration := peer.NewGuestRation()
+		if most := ration.Burst() + int(float64(ration.Limit())*time.Since(began).Seconds()); links > most || links < ration.Burst() || hasPass && links < guests {
+			t.Errorf("with a pass: %v. %d guests had links, and the ration was %d", hasPass, links, most)
+		}
+		r.exchange(t, 1, 0, "the others don't wait")
+	}
 }
