@@ -46,4 +46,4 @@ No outcome was wrong. In `peak-day-35` the busiest member's machine had 1.8 core
 
 **These miss targets that `51b39c4d` met, and we first suspected a regression.** But `2adf9fcb`, which is nearly that build, takes 6.97 s here against 3.58 s there. So those machines were quicker, and our margin was none. The new build's ledger nodes take 0.24 core against 0.30, which is 16 µs a row. We played no such control for the night or the grey day.
 
-**The breach has late rows, and no report.** While 20% lied, all three desk machines logged waits of 11.8 to 12.4 s (bug 1063). After that none logged over 9 s, and every row was answered. The keys were still changing after 320 s (bug 1260), so we stopped the run, and `tidelab report` did not finish in the 230 s that we gave it. So it is not audited, and we did not see whether the new version came into force. The black start and the lost region were not played again.
+**The breach has late rows.** While 20% lied, all three desk machines logged waits of 11.8 to 12.4 s (bug 1063). After that none logged over 9 s, and every row was answered. The keys were still changing after 320 s (bug 1260), so we stopped the run, and `tidelab report` did not finish in the 230 s that we gave it: the audit searched all rows once for each period of its timeline. Read since, the record has no wrong outcome, 37,429 late rows, the new version in force at 185 s and the last keys at 353 s. It also breaks `votes-again` for three relays, which took over 40 s to catch up (bug 1272). The black start and the lost region were not played again.
