@@ -68,15 +68,16 @@ func TestOnlyWhileBlocksAndRelaysAreBothSlowDoesAllWaitForTheLastCall(t *testing
 	for _, test := range []struct {
 		decision, answer time.Duration
 		want             int
-	}{{600, 0, 4}, {600, 500, 4}, {1900, 0, 4}, {1900, 500, 1}} {
+	}{{600, 0, 4}, {600, 500, 4}, {1900, 0, 4}, {1900, 500, 2}, {2400, 0, 4}, {2400, 500, 1}} {
 		c, start := offlineClient(), time.UnixMilli(1_800_000_000_000)
 		c.senders.count(0, 1)
+		gap := max(modelInterval, test.decision*time.Millisecond)
 		for pair := range time.Duration(3) {
-			made := start.Add((pair - 2) * modelInterval)
+			made := start.Add((pair - 2) * gap)
 			c.advance(&receipt.Block{Height: uint64(1 + 2*pair), Time: uint64(made.UnixMilli())}, made.Add(test.decision*time.Millisecond))
 		}
 		c.links[0].noteDelay(test.answer*time.Millisecond, start)
-		departures, last := 0, start.Add(modelInterval-c.lastCall())
+		departures, last := 0, start.Add(gap-c.lastCall())
 		for g, now := (&gathering{beganAt: start}), start; now.Before(last); {
 			if now = now.Add(c.gatherTime(platform{}, now)); !c.waitsForLastCall(g, now) {
 				departures, g.beganAt = departures+1, now

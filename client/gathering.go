@@ -186,10 +186,14 @@ func (c *Client) regather() {
 
 // waitsForLastCall reports whether to skip a departure, since blocks are slow and so are the relays' answers. They are
 // then short of cores, and one envelope for each block has the fewest signatures.
+//
+// But such relays are often late with the last call too, and all its rows then lose a block. So while blocks still
+// come on time, the departure at a quarter of the gap is kept. journal/where-the-time-goes.md has what that gains and costs.
 func (c *Client) waitsForLastCall(g *gathering, now time.Time) bool {
-	gap := c.cadence.gap()
-	return c.cadence.slowness(now) > 0 && !g.signed && c.senders[g.sender] > 0 && now.Sub(g.beganAt) < gap &&
-		c.cadence.untilBlock(now.Add(c.lastCall())) < gap*3/4 && 4*count(c.links, func(l *link) bool { return l.lateness(now) >= delayStep }) > len(c.links)
+	gap, left, slowness := c.cadence.gap(), c.cadence.untilBlock(now.Add(c.lastCall())), c.cadence.slowness(now)
+	isKept := slowness < slowDecision && c.cadence.gaps[0] < max(c.cadence.interval, pacedInterval)*9/8 && left > gap*15/100 && left < gap*40/100
+	return slowness > 0 && !isKept && !g.signed && c.senders[g.sender] > 0 && now.Sub(g.beganAt) < gap &&
+		left < gap*3/4 && 4*count(c.links, func(l *link) bool { return l.lateness(now) >= delayStep }) > len(c.links)
 }
 
 // isInUse reports whether a relay has an envelope to replicate, or will probably get one that is about to leave. It is pinged
