@@ -74,3 +74,16 @@ A whole checkpoint of a ledger with 600 accounts and 180 members, at its largest
 ## A hundred million transfers
 
 One run of `OldHistory` with `-days 63`, before statements were made faster: a start took 0.3 s, an old receipt 0.5 s, and statements of 10,000, 83,000 and 640,000 movements 1.2, 1.8 and 5.0 s. A new archive took up the history in 0.7 s.
+
+## Timed through the client
+
+These are for a market of 1.6 million transfers a day, through the real client, from an archive that has just started. The store is SeaweedFS, with 30 ms added to each request. All share three or four cores. One run each, of `go test ./internal/ledgernode/bucket -run - -bench OldHistory -benchtime 1x -timeout 0 -days 6`.
+
+| | No bucket, 10 million transfers | Bucket, 10 million |
+|---|---|---|
+| A start | 0.3 to 0.5 s | 0.3 to 0.4 s |
+| An old receipt | 0.01 s | 0.35 s |
+| A day's statement of 10,000 movements | 0.5 s | 0.7 s |
+| Of 83,000 | 1.8 s | 1.3 s |
+| Of 640,000 | 4.4 s | 3.6 s |
+| A new archive takes up the history | | 0.6 s |

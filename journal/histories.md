@@ -22,4 +22,4 @@
 
 It grows with the members because every head gets a new salt in each block, which hides who has been busy. Taking each ref's key from the ledger, and salting with one block of AES in place of a hash, brought it down. We didn't keep the figures for each. An archive stores 19 to 25 bytes a transfer more.
 
-A day's statement has since been [timed](../docs/bucket.md#how-fast). From a disk it reads every block in which the member has an outcome, so it grows with the market's day and not with its age.
+A day's statement has since been [timed](bucket.md#timed-through-the-client). From a disk it reads every block in which the member has an outcome, so it grows with the market's day and not with its age.

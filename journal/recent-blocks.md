@@ -27,3 +27,7 @@ The uploads have a goroutine of their own. The keeper does one duty at a time, a
 ## Replicated disks
 
 The bucket bounds what the loss of every disk costs. Against the loss of some, we added no signing rule, and the manual asks for synchronous replication. In a model-run study of four validators, a copy that lags by one vote, a lease, and asking peers for one's votes each allowed a fork. With 30% of stake away, one run each gave a p99 of 2.64 s, 2.63 s with 5 ms added to every sync, and 3.71 s with 80 ms. No real replication was tried.
+
+## A restore, timed
+
+With 20 million positions and 3,000 transfers a second, a restore took 10 s, and a transfer settled 29 and 36 s after every relay was wiped. That leaves out the desks' time to show receipts. These are two runs of `scripts/wipe.py bin/tidewater 20000000 230`, with four relays and SeaweedFS on four cores of an Intel Xeon, without AVX-512.
