@@ -41,6 +41,8 @@ Random days against `naive` at five budgets failed on one day in 200. A `CANCEL`
 
 `BenchmarkOutsidePayments`, one run on ten cores that other work shared: 60,000 trades at 1,000 a second, with 2 s blocks and a drop of 30% on each network. The median was 6.7 s, the p99 8.5 s and the worst 8.8 s.
 
+At 1,000 trades a second, the slowest ended after 8.4 to 8.5 s, with a p99 of 8.0 to 8.4 s. That is three runs of `BenchmarkOutsidePayments` on 32 cores, with two networks of ten validators that each lose 30% of stake.
+
 ## Where the time goes
 
-The medians of the three runs in the manual were 5.4, 7.3 and 5.8 s. A trade takes four blocks in turn: the lock, the start of the payment, the payment, and the secret. The drops of 30% hardly showed. So the next gain is a shorter interval, and not less work.
+The medians of those three runs were 5.4, 7.3 and 5.8 s. A trade takes four blocks in turn: the lock, the start of the payment, the payment, and the secret. The drops of 30% hardly showed. So the next gain is a shorter interval, and not less work.

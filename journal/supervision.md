@@ -17,3 +17,5 @@
 **Accounts move by the successor's own transfers.** One instruction that renamed the accounts would have been unbounded work in a block, and histories, statements and open pledges all go by the member. With a mandate and a `TAKE_OVER` for each position, every movement has its receipt, the backlog's rules apply unchanged, and the successor's agreement is its signature. The successor gains no read: the supervisor writes its file.
 
 **A freeze is checked where assets move,** behind one flag that stays false until a network's first freeze. A `TAKE_OVER` heeds it, or a wide pattern would undo a court's order on one client. The end of a lock doesn't, since its payment may have been made.
+
+**Figures.** With a million holders among 20 members, on four validators and ten shared cores, `holders` took 5 to 7 s and `verify` 7 s, for a file of 112 MB. In two runs of 100 transfers, the longest wait was 2.2 s, both with and without it.
