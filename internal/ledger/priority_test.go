@@ -274,6 +274,21 @@ func TestADueTradeThatNettingPutsOffKeepsItsOneTry(t *testing.T) {
 	}
 }
 
+// In version 3 the first netting puts "out" and "back" off for the urgent trades. Neither can settle alone afterwards.
+func TestADueCircleThatNettingPutsOffIsNettedAgain(t *testing.T) {
+	for _, version := range []genesis.Version{genesis.Version3, genesis.NewestVersion} {
+		d := foundDepository(t, nil, nil, func(file *genesis.File) { file.Version = version })
+		now, due := instruction.Schedule{}, instruction.Schedule{Due: d.now + 2000}
+		d.block(payment("all", 0, 1, 1000_00, now), payment("all", 2, 1, 1000_00, now), payment("all", 3, 1, 1000_00, now),
+			payment("urgent", 2, 3, 400_00, urgently), payment("first", 3, 2, 600_00, due), payment("hopeless", 0, 3, 500_00, urgently),
+			payment("out", 0, 2, 200_00, due), payment("funds", 1, 3, 600_00, instruction.Schedule{Due: due.Due, Priority: instruction.Top}),
+			payment("back", 2, 0, 600_00, due), payment("second", 3, 2, 300_00, due))
+		if got := slices.Concat(d.block(), d.block()); !hasLeaf(got, "urgent settled") || !hasLeaf(got, "back settled") {
+			t.Errorf("in version %d: %q", version, got)
+		}
+	}
+}
+
 // "probe" has the cycle look at member 0's queue. Then "urgent" gets its bonds, and joins that queue for want of cash.
 func TestADueTradeGivesWayToOneThatHasJustBecomeShort(t *testing.T) {
 	d := newDepository(t)
