@@ -920,6 +920,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1217](bugs/bug-1217-a-restart-ousted-canaries-unawares.md) | a restart ousted canaries without a word | mended |
 | [1218](bugs/bug-1218-a-barred-standby-counted-as-ready.md) | a standby with a barred build counted as ready | mended |
 | [1219](bugs/bug-1219-the-naive-ledger-put-a-cycle-off.md) | the naive ledger put a missed cycle off for a repayment's record time | mended |
+| [1360](bugs/bug-1360-the-naive-ledger-counted-forgotten-claims.md) | the naive ledger counted claims that a trade had forgotten | mended |
 | [1130](bugs/bug-1130-a-damaged-note-barred-a-relay.md) | a damaged note of its first build barred a relay | mended |
 | [1200](bugs/bug-1200-unclear-answers-returned-the-bonds.md) | an unclear pacs.002 returned the bonds | mended |
 | [1201](bugs/bug-1201-serve-signed-made-up-hashes.md) | serve signed a lock with made-up hashes | mended |

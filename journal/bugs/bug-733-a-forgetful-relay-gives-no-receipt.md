@@ -9,3 +9,5 @@
 **Test.** `TestAnArchiveAnswersARetryFromARepairedBlockThoughALaterOneIsMissing` is expected to fail. It shows the answer, and not the slow repair. A missing block hides only those below it, which might yet prove false.
 
 `TestAForgetfulRelayFindsEveryReceiptWhoseBlockItHas` fails at `76608ced`. Its seed has gone another way since, so it no longer shows the bug. It must still break no other promise.
+
+**Seen again** at `e4417e40`, with `tidelab sim --seed 310001598 --short --changes --rivals --grey --forgetful --cosigner-refs`. That archive was ten times slower than usual, and again repaired four blocks a second, from the oldest up, while the chain grew by seven. By reading, a height takes up to three requests in a row, and a crowded machine repairs as few as one at a time. So round trips would bound it, and not bytes.

@@ -18,6 +18,7 @@ func (t *trade) isClaim() bool { return t.terms().Kind == instruction.Claim }
 func (n *Ledger) raiseClaims(recorded []*payout) {
 	before := len(n.Leaves)
 	for _, t := range slices.Clone(n.trades) {
+		t.remembered = n.stillOpen(t.remembered)
 		for _, p := range recorded {
 			if p.Kind == instruction.Coupon && p.ISIN == t.transfer().ISIN && n.bearsClaim(t) && !n.overdue(t) && (n.protocol >= 3 || len(n.claimsOf(t)) < 4) {
 				n.raiseClaim(t, p)
@@ -37,6 +38,12 @@ func (n *Ledger) claimsOf(t *trade) []*trade {
 	return n.where(func(other *trade) bool { return other.isClaim() && targetOf(*other.terms()) == nameOf(*t.terms()) })
 }
 
+func (n *Ledger) stillOpen(claims []name) []name {
+	return slices.DeleteFunc(slices.Clone(claims), func(claim name) bool {
+		return len(n.where(func(t *trade) bool { return nameOf(*t.terms()) == claim })) == 0
+	})
+}
+
 // owingAtOnce returns the trades that owe a coupon without a record time, the overdue ones included.
 func (n *Ledger) owingAtOnce(p *payout) (owing []*trade, areTooMany bool) {
 	owing = n.where(func(t *trade) bool {
@@ -51,7 +58,7 @@ func (n *Ledger) owingAtOnce(p *payout) (owing []*trade, areTooMany bool) {
 		owed := n.where(func(c *trade) bool {
 			return c.isClaim() && !c.inSpareRoom && c.terms().Sender() == t.transfer().From.Member
 		})
-		if n.missed[p.Sender()]++; n.missed[p.Sender()] > n.limits.Misses+n.limits.Work || len(owed) >= n.limits.Open && len(n.claimsOf(t)) >= 4 {
+		if n.missed[p.Sender()]++; n.missed[p.Sender()] > n.limits.Misses+n.limits.Work || len(owed) >= n.limits.Open && len(n.stillOpen(t.remembered)) >= 4 {
 			return nil, true
 		}
 	}
@@ -87,6 +94,7 @@ func (n *Ledger) raiseClaim(of *trade, coupon *payout) {
 			face = min(10*face, 1e18)
 		}
 		of.claimedAtPar = min(of.claimedAtPar+face, 1e18)
+		of.remembered = slices.Concat(of.remembered[max(len(of.remembered)-3, 0):], []name{nameOf(claim)})
 		n.enterClaim(claim, of, links{after: []name{nameOf(coupon.Instruction)}})
 	}
 }

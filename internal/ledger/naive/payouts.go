@@ -159,6 +159,7 @@ func (n *Ledger) announce(in instruction.Instruction) instruction.Outcome {
 	}
 	for _, t := range owing {
 		if !p.step.Ended() && !n.overdue(t) {
+			t.remembered = n.stillOpen(t.remembered)
 			n.raiseClaim(t, p)
 		}
 	}

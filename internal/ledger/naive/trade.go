@@ -34,6 +34,8 @@ type trade struct {
 	links
 	// claimedAtPar is the sum of its claims so far, each in hundreds of minor units.
 	claimedAtPar uint64
+	// remembered are up to four of its claims, the oldest first.
+	remembered []name
 	// inherited are the sides on which a claim is held only because its trade was.
 	inherited instruction.Sides
 	// revokedAtUpgrade are the sides of a claim that have revoked any key in protocol version 2.
