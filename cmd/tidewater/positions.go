@@ -23,9 +23,10 @@ func newPositionsCommand() *cobra.Command {
 		Short: "List a member's final positions",
 		Long: `List what the key's member holds, as of the newest final block. With --json, cash is in minor units.
 
-That list is the word of the validator that it names. With --proof it is instead a statement that is proven true and
-complete, which anyone can check offline with "tidewater verify". Only checkpoints have proofs, so the command waits
-for the next: up to 48 s with the default parameters. With --latest it takes the newest that there is.`,
+That list is the word of your own node, or of nodes with a third of stake. With --proof it is proven true and
+complete, and anyone can check it offline with "tidewater verify". Only checkpoints have proofs, so the command waits
+for the next: seconds by default, or up to 132 s if you have very many positions. With --latest it takes the newest
+that there is.`,
 		Example: "  tidewater positions --key alice.key --account 10\n  tidewater positions --key alice.key --proof monday.json",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {

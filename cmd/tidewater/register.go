@@ -27,7 +27,8 @@ func newRegisterCommand() *cobra.Command {
 		Long: `Enter a bond in the register, as its issuer. Without --isin, enter a currency, as its cash agent.
 
 The ledger refuses to issue or trade less than the minimum, or what is not a multiple. You can mend the terms
-until the bond is issued. A bond that was issued without terms can be given them once.`,
+until the bond is issued. A bond that was issued without terms can be given them once. For a minimum, or
+for other face decimals, the operators must first assign it to you again.`,
 		Example: "  tidewater register --key issuer.key --ref B-1 --isin US0378331005 --currency USD --maturity 2032-03-15 --minimum 2000 --multiple 1000",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {

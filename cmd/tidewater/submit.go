@@ -32,7 +32,7 @@ The first line names the columns, in any order; leave out or leave empty those t
   ref,kind,from_member,from_account,to_member,to_account,isin,quantity,currency,amount,target
 The kinds are FOP, DVP, DELIVER, RECEIVE, DELIVER_FREE, RECEIVE_FREE, HOLD, RELEASE, CANCEL, VOID,
 MODIFY, PAY, ISSUE, REDEEM, FUND, WITHDRAW, OPEN, PLEDGE, END_PLEDGE, COUPON, REPAY, SHARE_CASH,
-ASK_WITHDRAWAL, SWEEP, START_PAYMENT and UNLOCK. The others have only commands of their own.
+ASK_WITHDRAWAL, SWEEP, START_PAYMENT, UNLOCK and TAKE_OVER. The others have only commands of their own.
 A trade may also have these, which mean what deliver's flags do:
   trade_date,settlement_date,due,give_up,wait,hold,partial,priority,common_ref,from_client,to_client,
   with,after,link_colleague,closing_date,closing_due,closing_amount,no_claims

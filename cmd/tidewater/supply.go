@@ -12,8 +12,8 @@ func newIssueCommand() *cobra.Command {
 	command := s.command(&in, cobra.Command{
 		Use:   "issue --key FILE --ref REF --to MEMBER/ACCOUNT --isin ISIN --quantity N",
 		Short: "Create bonds in an account",
-		Long: `Create bonds in an account. The key must be that of an issuer named in the genesis file.
-A bond belongs to the issuer that first issued it, and no other can issue or redeem it.`,
+		Long: `Create bonds in an account. The key must be that of an issuer.
+A bond belongs to the issuer that first registered or issued it, until the operators assign it to another.`,
 		Example: "  tidewater issue --key issuer.key --ref I-1 --to 1/10 --isin US0378331005 --quantity 1000000",
 	})
 	requireTo(command, &in, "the account that gets them")
@@ -46,8 +46,8 @@ func newFundCommand() *cobra.Command {
 	command := s.command(&in, cobra.Command{
 		Use:   "fund --key FILE --ref REF --to MEMBER/ACCOUNT --currency CODE --amount N",
 		Short: "Credit an account with cash that was paid in",
-		Long: `Credit an account with cash. The key must be that of a cash agent named in the genesis file.
-A currency belongs to the agent that first funded it, and no other can fund or withdraw it.`,
+		Long: `Credit an account with cash. The key must be that of a cash agent.
+A currency belongs to the agent that first registered or funded it, until the operators assign it to another.`,
 		Example: "  tidewater fund --key agent.key --ref F-1 --to 2/20 --currency USD --amount 5000000.00",
 	})
 	requireTo(command, &in, "the account that gets it")
