@@ -31,6 +31,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [cheaper-rows](cheaper-rows.md) | Huge pages again, a quicker parser, no replay before a skip, and why a row still costs more than half |
 | [where-the-time-goes](where-the-time-goes.md) | The peak day by phase beside its limit, the highest rate, and which rows are slowest |
 | [cost-of-version-4](cost-of-version-4.md) | The peak day before and after these fixes, and a small night |
+| [manual](manual.md) | What was cut from the manual, and why it stops short of its aim |
 
 | The main job | |
 |---|---|
