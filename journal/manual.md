@@ -9,12 +9,12 @@
 | Exact rules of claims, backlogs, links and amendments | The specification had them already |
 | What a command prints, lists or refuses by name | Its `--help`, or its error |
 | Definitions of the kinds of node in the glossary, and the list of small packages | The overview, and `layout_test.go` |
-| Timings of earlier builds, on five pages | [bucket](bucket.md#timed-through-the-client), [recent-blocks](recent-blocks.md#a-restore-timed), [locks](locks.md#figures), [supervision](supervision.md), [serve](serve.md) and [who-reads](who-reads.md). About 330 words were moved, and not saved |
+| Timings of earlier builds, on five pages | [bucket](bucket.md#timed-through-the-client), [recent-blocks](recent-blocks.md#a-restore-timed), [locks](locks.md#figures), [supervision](supervision.md), [serve](serve.md) and [who-reads](who-reads.md). About 300 words were moved, and not saved |
 | The names of the tests of old data | [The promises](../docs/specification/promises.md#old-data) |
 
 The specification grew by 150 words.
 
-**Why we stopped.** The first pass reached 29,150. Comparing it with the old text showed that it had dropped a dozen promises and limits, such as that a made-up ref needs no archive, and how any number of hostile members delays a funded trade. They went back in. So the loss begins about here. Of what is left, 2,800 words are commands and their output, 2,600 the known issues, and 5,900 the steps of founding, changing, recovering and migrating, where a missing sentence can cost a validator its stake.
+**Why we stopped.** The first pass reached 29,150. Comparing it with the old text showed that it had dropped a dozen promises and limits, such as that a made-up ref needs no archive, and how any number of hostile members delays a funded trade. They went back in. So the loss begins about here. Of what is left, 2,800 words are commands and their output, 2,600 the known issues, and 6,100 the pages on founding, changing, recovering and migrating, where a missing sentence can cost a validator its stake.
 
 **What we rejected.** Moving the architecture, the simulator and the known issues out of `docs/` would give 25,600, and spare no reader a word. Denser sentences would count less and read worse.
 
