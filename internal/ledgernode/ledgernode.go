@@ -381,6 +381,9 @@ func (n *Node) Link(now time.Time, other stake.Index, up bool) {
 	}
 	n.reportReach()
 	n.health.LinkChanged(other, up, now)
+	if other == n.self {
+		n.linkTwin(now, up)
+	}
 	n.pool.Link(now, other, up && n.relay && other != n.self)
 	n.catchUp.Link(now, other, up)
 	n.settle(now)

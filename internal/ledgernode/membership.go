@@ -185,7 +185,7 @@ func (n *Node) turnToRetired(lacking bool) []stake.Index {
 
 func (n *Node) listensTo(from stake.Index, channel peer.Channel) bool {
 	if channel == peer.Batch {
-		return n.relay && from != n.self && !n.roster.HasRetired(from)
+		return n.relay && (from != n.self || n.config.Remote) && !n.roster.HasRetired(from)
 	}
 	return channel == peer.CatchUp && (n.roster.Admits(from) || n.asksRetired)
 }

@@ -2,6 +2,7 @@ package ledgernode
 
 import (
 	"errors"
+	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/link"
 	"github.com/tidewater-clearing/tidewater/internal/p2p/peer"
@@ -43,6 +44,13 @@ func (n *Node) peersIfActive() []peer.Peer {
 		}
 	}
 	return peers
+}
+
+// linkTwin has the active ledger node fetch from its standby too. That may have been active until just now, and so may have the only
+// copy of the newest blocks.
+func (n *Node) linkTwin(now time.Time, up bool) {
+	n.pool.HasStandby, n.catchUp.HasStandby = up, up
+	n.catchUp.Follow(now, n.electorate(), n.peers())
 }
 
 // takeOver makes a standby the active ledger node. Its twin may have told desks of blocks that it lacks, so it must find

@@ -178,11 +178,13 @@ func TestStandbysReachEachOtherThoughTheirFirstMachinesStayDown(t *testing.T) {
 	n.transfer("between standbys")
 }
 
-func (v *validator) awaitStandby() {
+func (v *validator) awaitStandby() { v.awaitMetric("standby_ready") }
+
+func (v *validator) awaitMetric(name string) {
 	v.Helper()
-	for began := time.Now(); v.metric("standby_ready") != "1"; time.Sleep(50 * time.Millisecond) {
+	for began := time.Now(); v.metric(name) != "1"; time.Sleep(50 * time.Millisecond) {
 		if time.Since(began) > patience {
-			v.Fatal("the standby never gets ready")
+			v.Fatal(name, "never gets to 1")
 		}
 	}
 }
@@ -280,6 +282,28 @@ func TestAnOperatorHandsBackByStoppingTheStandby(t *testing.T) {
 	standby.stop()
 	first.awaitVoting(settled.Height)
 	first.await("active", func(status *v1.GetNetworkResponse) bool { return status.Condition == v1.Condition_CONDITION_HEALTHY })
+}
+
+// Bug 514. The validator is the whole network, so only its first machine has what the standby has missed.
+func TestAStandbyThatHasTakenOverGetsTheNewestBlocksFromItsTwin(t *testing.T) {
+	testkit.Slow(t)
+	n := startNetwork(t, 1)
+	v := n.validators[0]
+	v.stop()
+	first := v.moveLedgerNode()
+	standby := v.addStandby(first)
+	v.start()
+	n.transfer("before")
+	v.awaitStandby()
+	standby.stop()
+	missed := n.transfer("missed")
+	first.awaitVoting(missed.Height + 40)
+	first.stop()
+	standby.home.Listen.API, first.home.Listen.API = first.home.Listen.API, standby.home.Listen.API
+	standby.run(node.ServeLedgerNodes)
+	v.awaitMetric("on_standby")
+	first.run(node.ServeLedgerNodes)
+	n.transfer("after")
 }
 
 // A lingeringLock is a disk on which a dying process keeps its lock until others have tried for it three times.

@@ -66,8 +66,8 @@ type Config struct {
 	// MayRead reports whether a peer is served. Answers hold every member's affairs, so only relays should be.
 	// Anyone may answer, since answers are checked.
 	MayRead func(peer stake.Index) bool
-	// StandsBy says that Self is a source: the other ledger node of this validator.
-	StandsBy bool
+	// StandsBy says that Self is a source: the other ledger node of this validator. HasStandby says the same of the active one.
+	StandsBy, HasStandby bool
 	// Archive says to go back and fetch desks' signatures for the blocks that came without them.
 	Archive bool
 	// Arrived returns a batch that the mempool has in memory, checked or not, or else nil.

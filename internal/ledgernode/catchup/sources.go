@@ -63,7 +63,7 @@ func (s *sources) follow(relays []stake.Index) (added []*source) {
 	s.all, s.byPeer, s.nextInquiry = nil, map[stake.Index]*source{}, 0
 	for _, i := range s.random.Perm(len(relays)) {
 		peer := relays[i]
-		if peer == s.config.Self && !s.config.StandsBy {
+		if peer == s.config.Self && !s.config.StandsBy && !s.config.HasStandby {
 			continue
 		}
 		each := before[peer]

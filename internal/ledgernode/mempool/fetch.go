@@ -219,6 +219,9 @@ func (fr *fetcher) ask(f *fetch) {
 		f.searchedStore = true
 		fr.searchStore(f, missing)
 	}
+	if fr.HasStandby && (f.tries >= hubTries || len(fr.others) == 0) && fr.blocks.isRatified(f.hash) {
+		fr.requests.askForDigests(fr.Self, kindRequest, missing)
+	}
 	if len(missing) == 0 || len(fr.others) == 0 {
 		return // They are being checked, but may yet be dropped for an unknown key.
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
@@ -28,6 +29,24 @@ func TestAFetchGetsPastSilentPeers(t *testing.T) {
 		}
 		n.fetch(block, proposer)
 		w.until(2*second, "it is fetched", func() bool { return n.pool.Holds(block) == chain.Held })
+	}
+}
+
+// Bug 514. The twin was the active one, has the only copies on its disk, and has started again.
+func TestAStandbyThatHasTakenOverGetsARatifiedBlocksBatchesFromItsTwin(t *testing.T) {
+	for _, relays := range []int{1, 4} {
+		w := newStalledWorld(t, relays)
+		n := w.relays[0]
+		n.twin = &node{world: w, twin: n, disk: map[chain.Hash][]byte{}, finals: map[chain.Hash]bool{}}
+		n.twin.boot()
+		var digests []chain.Hash
+		for range 3 * maxLookups {
+			payload, digest := w.batchOf(w.relays[relays-1], w.makeUp(1, sound))
+			n.twin.disk[digest], digests = must.Get(decodeMessage(payload)).batches[0], append(digests, digest)
+		}
+		block := w.blockOf(1, digests...)
+		n.do(func() { n.pool.HasStandby = true; n.pool.Ratified(w.now, []*chain.Block{block}) })
+		w.until(5*second, "it is fetched", func() bool { return n.pool.Holds(block) == chain.Held })
 	}
 }
 

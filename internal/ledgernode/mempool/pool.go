@@ -100,6 +100,8 @@ type Config struct {
 	Answered func(*instruction.Instruction) bool
 	// MayDispatch is false for a key that has been replaced or revoked, or whose member is suspended.
 	MayDispatch func(member, version uint64) bool
+	// HasStandby says that Self is a peer: this validator's other ledger node. The two only ask each other for batches.
+	HasStandby bool
 	// CatchingUp reports whether the relay is fetching final blocks in bulk, and making progress.
 	CatchingUp func(now time.Time) bool
 	// Congested, if not nil, returns the relays on whose links packets are being queued or lost.
@@ -247,6 +249,8 @@ func (p *Pool) Receive(now time.Time, from stake.Index, payload []byte) {
 	m, err := decodeMessage(payload)
 	if err != nil {
 		p.Peers.Ban(from, err.Error())
+		return
+	} else if from == p.Self && m.kind != kindRequest && m.kind != kindAnswer {
 		return
 	}
 	overhead := messageCost + len(payload)

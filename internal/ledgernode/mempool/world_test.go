@@ -267,6 +267,8 @@ type node struct {
 	pool   *Pool
 	health *health.View
 	armed  time.Time
+	// twin is its validator's other ledger node, or nil.
+	twin *node
 
 	paused bool
 	// absent keeps it from proposing.
@@ -371,7 +373,7 @@ func (n *node) sendTo(payload []byte, to ...*node) {
 }
 
 func (n *node) Send(to stake.Index, payload []byte) bool {
-	if int(to) >= len(n.relays) || to == n.index {
+	if int(to) >= len(n.relays) || to == n.index && n.twin == nil {
 		return false
 	}
 	n.sentBytes, n.sentMessages = n.sentBytes+len(payload), n.sentMessages+1
@@ -382,6 +384,9 @@ func (n *node) Send(to stake.Index, payload []byte) bool {
 		return true
 	}
 	queued, receiver := max(n.sendingUntil.Sub(n.now), 0), n.relays[to]
+	if to == n.index {
+		receiver = n.twin
+	}
 	if n.egress > 0 {
 		queued += second * time.Duration(len(payload)) / time.Duration(n.egress)
 		n.sendingUntil = n.now.Add(queued)
