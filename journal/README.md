@@ -940,6 +940,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1260](bugs/bug-1260-new-keys-take-minutes.md) | hundreds of new keys take minutes to come into force | **open** |
 | [1261](bugs/bug-1261-the-ceiling-on-floods-leaks.md) | large envelopes get past the ceiling on floods | **open** |
 | [1345](bugs/bug-1345-a-misspelt-currency-was-blamed-on-its-amount.md) | a file's misspelt currency was blamed on its amount | mended |
+| [1346](bugs/bug-1346-a-new-relay-never-heard-of-a-checkpoint.md) | a new relay never heard of a checkpoint | mended |
 | [1285](bugs/bug-1285-a-first-uuid-can-wait-for-its-history.md) | a client's first UUID for a member could wait over 10 s | mended |
 | [1300](bugs/bug-1300-a-starved-relay-returns-slowly.md) | a relay that is short of cores returns slowly | **open** |
 | [1375](bugs/bug-1375-an-agent-never-started-after-a-restart.md) | an agent never started again after a restart of the network | mended |

@@ -99,3 +99,20 @@ func TestALateListingLeavesTheRequestsOfABlockThatConsensusHasBrought(t *testing
 		t.Error("the block has lost its request for batches")
 	}
 }
+
+// Bug 1346. Consensus brings it every block, so it has nothing to ask its peers for.
+func TestANewRelayHearsOfTheFirstCheckpointThoughConsensusBringsItEveryBlock(t *testing.T) {
+	c := newCluster(t, 4, keeping)
+	newcomer := c.nodes[3]
+	newcomer.forgetOpening()
+	newcomer.Proven, newcomer.skipsCheckpoints = c.provenFrom(1), true
+	for height := 1; newcomer.height() == 0; height++ {
+		if height > 40 {
+			t.Fatal("it still has no ledger")
+		}
+		c.extend(nil)
+		c.follow(height, c.nodes[:3]...)
+		c.reach(newcomer)
+		c.run(time.Second)
+	}
+}

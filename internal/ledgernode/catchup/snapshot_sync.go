@@ -122,6 +122,9 @@ func (s *syncSession) isOvertaken() bool {
 
 // considerSnapshotSync asks for a manifest, once for each checkpoint that is far enough ahead.
 func (s *syncSession) considerSnapshotSync(now time.Time, stuck bool) {
+	if s.Replica.IsBlank() { // It may have listed all the blocks that it has room for, and then gets no replies that tell of a checkpoint.
+		s.fetcher.inquireIfDue(now, offersCheckpoint(s.height()+1))
+	}
 	newest := s.newestVouched()
 	if newest <= s.height() && (stuck || s.nextBlockIsGone()) && s.fetcher.claim(offersCheckpoint(s.height()+1)) {
 		newest = s.height() + 1 // The checkpoint that is offered was taken under another interval.
