@@ -86,6 +86,7 @@ func (f *feedReader) prepare(ctx context.Context, l *link) *opening {
 		stream, err := l.connection.service().Feed(call, request)
 		if err == nil {
 			stream.ResponseHeader()
+			context.AfterFunc(ctx, func() { _ = stream.Close() }) // Only this gives the connection back the room of unread pages.
 		}
 		return stream, err
 	})

@@ -1,13 +1,19 @@
 package client
 
 import (
+	"crypto/tls"
+	"io"
+	"net/http"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/bubble"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
+	"github.com/tidewater-clearing/tidewater/proto/tidewater/v1/tidewaterv1connect"
 )
 
 // The times are the bubble's, so they don't depend on the machine.
@@ -34,5 +40,49 @@ func TestSilentFeedsDoNotMakeAFirstUnorderedRefLate(t *testing.T) {
 		if waited := time.Since(began); waited >= silent*time.Second {
 			t.Errorf("the transfer waited %v for %d silent feeds", waited, silent)
 		}
+	})
+}
+
+// openAnswers counts the answers that have begun and have not been closed.
+type openAnswers struct {
+	http.RoundTripper
+	atomic.Int64
+}
+
+type countedBody struct {
+	io.ReadCloser
+	closed func()
+}
+
+func (b countedBody) Close() error { b.closed(); return b.ReadCloser.Close() }
+
+func (a *openAnswers) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := a.RoundTripper.RoundTrip(request)
+	if err == nil {
+		a.Add(1)
+		response.Body = countedBody{response.Body, sync.OnceFunc(func() { a.Add(-1) })}
+	}
+	return response, err
+}
+
+// Bug 1395. The pages that nobody reads take up the connection's window until their answer is closed.
+func TestAFeedThatIsLeftIsClosed(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		network := startPaid(t, 4)
+		node := own(nodesOf(network)[0])
+		c := warmClient(t, network, []Node{node})
+		answers := &openAnswers{RoundTripper: &http.Transport{DialContext: bubble.Dial, TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, ForceAttemptHTTP2: true}}
+		l := &link{connection: c.Connect(node)}
+		defer l.connection.Close()
+		must.Get(l.connection.as(t.Context(), payer))
+		l.connection.service = func() tidewaterv1connect.DeskServiceClient {
+			base, _, _ := parseAddress(node.Address)
+			return tidewaterv1connect.NewDeskServiceClient(&http.Client{Transport: answers}, base)
+		}
+		f := &feedReader{FeedRequest: FeedRequest{Follow: true}, sources: sources{client: c}, signer: payer}
+		o := f.prepare(t.Context(), l)
+		must.Get(o.receive())
+		o.close()
+		eventually(t, "the answer is closed", func() bool { return answers.Load() == 0 })
 	})
 }
