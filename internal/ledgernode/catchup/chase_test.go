@@ -116,3 +116,52 @@ func TestANewRelayHearsOfTheFirstCheckpointThoughConsensusBringsItEveryBlock(t *
 		c.run(time.Second)
 	}
 }
+
+// Bug 1396. With short blocks only peers can say where the checkpoints are, and consensus leaves it nothing else to ask them.
+func TestARelayThatFallsBehindShortBlocksAsksForACheckpoint(t *testing.T) {
+	c := newCluster(t, 4, keeping)
+	servers, slow := c.nodes[:3], c.nodes[3]
+	slow.Proven, slow.skipsCheckpoints = c.provenFrom(1), true
+	slow.price = func(j job.Job) time.Duration {
+		if j.Lane == job.Ledger {
+			return 3 * time.Second
+		}
+		return j.Cost
+	}
+	for asked(askManifest, servers) == 0 {
+		if len(c.finals) > 40 {
+			t.Fatalf("at height %d of %d it has asked for no checkpoint", slow.height(), len(c.finals))
+		}
+		c.extend(nil)
+		c.follow(len(c.finals), servers...)
+		c.reach(slow)
+		c.run(200 * time.Millisecond)
+	}
+}
+
+func TestAProofFromConsensusThatIsLongOrThatRetiredKeysCouldForgeIsAskedOfPeers(t *testing.T) {
+	for name, spoil := range map[string]func(*cluster, *chain.FinalBlock){
+		"sound":   func(*cluster, *chain.FinalBlock) {},
+		"retired": func(c *cluster, _ *chain.FinalBlock) { c.network.RetireKeys(1000) },
+		"long": func(c *cluster, final *chain.FinalBlock) {
+			proof := *final.Finality
+			for proof.Headers = nil; !proof.IsLong(); {
+				proof.Headers = append(proof.Headers, c.finals[len(proof.Headers)].Header)
+			}
+			final.Finality = &proof
+		},
+	} {
+		c := newCluster(t, 4, keeping)
+		for range 20 {
+			c.extend(nil)
+		}
+		returning, final := c.nodes[3], c.finals[0]
+		spoil(c, &final)
+		returning.Proven = func(uint64) (chain.FinalBlock, bool) { return final, true }
+		returning.post(c.now, func(now time.Time) { returning.Reach(now, 1) })
+		c.run(time.Second)
+		if isTaken := returning.height() == 1; isTaken != (name == "sound") {
+			t.Errorf("a proof that is %s is taken: %v", name, isTaken)
+		}
+	}
+}

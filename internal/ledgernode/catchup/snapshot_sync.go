@@ -122,7 +122,8 @@ func (s *syncSession) isOvertaken() bool {
 
 // considerSnapshotSync asks for a manifest, once for each checkpoint that is far enough ahead.
 func (s *syncSession) considerSnapshotSync(now time.Time, stuck bool) {
-	if s.Replica.IsBlank() { // It may have listed all the blocks that it has room for, and then gets no replies that tell of a checkpoint.
+	// Consensus may bring it every block, and it then gets no replies that tell of a checkpoint.
+	if s.Replica.IsBlank() || s.skipsCheckpoints && s.goal > s.height()+nearGoal {
 		s.fetcher.inquireIfDue(now, offersCheckpoint(s.height()+1))
 	}
 	newest := s.newestVouched()
