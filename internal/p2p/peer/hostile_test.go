@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -220,5 +221,23 @@ func TestGuestsHandshakesAreRationedWithOrWithoutAPass(t *testing.T) {
 			t.Errorf("with a pass: %v. %d guests had links, and the ration was %d", hasPass, links, most)
 		}
 		r.exchange(t, 1, 0, "the others don't wait")
+	}
+}
+
+// Without a pass, a call that counted as a guest's would be refused once the ration is used up.
+func TestOnlyGuestsCallsForALinkUseTheirRation(t *testing.T) {
+	const callers = 40
+	for _, purpose := range []string{"", "/introduction"} {
+		r := record(t, 1+callers)
+		r.update(0, func(d *peer.Directory) { d.IsGuest = func(stake.Index) bool { return purpose != "" } })
+		for index, caller := range r.Configs[1:] {
+			config := gatetest.Config(fmt.Sprintf("tidewater/1/%x%s", caller.ChainID, purpose), gatetest.Certificate(caller.Key.Public().(ed25519.PublicKey), caller.Key, 0))
+			socket := must.Get(tls.Dial("tcp", r.victim(), config))
+			defer socket.Close()
+			_ = socket.CloseWrite()
+			if _, err := socket.Read(make([]byte, 1)); err != nil && strings.Contains(err.Error(), "bad certificate") {
+				t.Fatalf("call %d for %q is refused", index, purpose)
+			}
+		}
 	}
 }
