@@ -22,4 +22,4 @@ The lab's attacker dials as an honest node does, so waiting slows it too. One th
 
 **What is left.** In one run of the simulator at full size, the line cut the faulty leaves' packets to honest relays from about 50,000 a second to 4,000 to 13,000, and the machines were 84 to 89% busy in place of 96 to 100%. **But still no block became final from 15 s until we stopped it at 20 s.** Its costs (`--slowness 1.5 --cost Tunnel=320us`) are harsher than the real machines', on which blocks kept coming even before. Honest relays then sent each other 50,000 bundles of votes a second, against 2,000 at rest. We take those for appeals to the 30 anchors, and would look there next. Equivocating relays send each vote to every relay, and equivocating leaves to all 16 of theirs. A slow height brings tickets' candidates, each of which the liars vote for too. The liars' own work is on the same machines.
 
-**Tests.** `TestACrowdOfLeavesThatVoteEverywhereGetsFewHandshakes` and `TestGuestsHandshakesAreRationedWithOrWithoutAPass`. The late rows have shown only at full size, and have no test.
+**Tests.** `TestACrowdOfLeavesThatVoteEverywhereGetsFewHandshakes` and `TestGuestsHandshakesAreRationedWithOrWithoutAPass`. `TestRowsAreOnTimeOnBusyCoresWhileAFifthLiesAndFloods` is expected to fail. It puts 120 validators on four simulated cores, where no row is late without the liars, and one waits 14.8 s with them. Its cause may not be the one at full size.

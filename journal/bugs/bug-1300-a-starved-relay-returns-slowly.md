@@ -10,4 +10,4 @@
 
 **Not tried.** In a profile of 125 samples of a relay on 0.09 core, replaying had 31% and desks' handshakes 16%.
 
-**Test.** None. Play `starve` with a `restart` in `tidelab bench`, at a little under the cores that a ledger node takes to follow.
+**Test.** `TestARelayThatIsShortOfCoresIsBackWithinTwentySeconds` is expected to fail. Its simulated relay has 0.15 core at 9,000 rows a second, and takes about 40 s. With 0.3 core it took 13.5 s. On real processes, play `starve` with a `restart` in `tidelab bench`, at a little under the cores that a ledger node takes to follow.

@@ -62,3 +62,32 @@ func TestRowsAreOnTimeOnBusyCoresUnderCensorship(t *testing.T) {
 	censors := workload.Fault{At: 1_000, Action: workload.Byzantine, Behaviour: workload.Censor, Validators: []int{0, 1, 2, 3, 4, 5}}
 	expectOnTimeInSpiteOf(t, 299, onBusyCores(), func(*world) {}, censors)
 }
+
+// Fifty leaves with 10% of stake equivocate, and two relays with 8% lie and flood.
+func TestRowsAreOnTimeOnBusyCoresWhileAFifthLiesAndFloods(t *testing.T) {
+	play, relays := playOf(120, 12*time.Second), onBusyCores()
+	play.Parameters, play.Deployment = relays.Parameters, relays.Deployment
+	play.Costs.Weigh(16)
+	for index := range 20 {
+		play.Workload.Validators[index].Stake = 2000
+	}
+	expectOnTimeInSpiteOf(t, 1063, play, func(*world) {},
+		workload.Fault{At: 1_000, Action: workload.Byzantine, Behaviour: workload.Equivocate, Validators: play.Workload.Everyone()[20:70]},
+		workload.Fault{At: 1_000, Action: workload.Byzantine, Behaviour: workload.LieAndFlood, Validators: []int{2, 3}})
+}
+
+// The relay can follow 9,000 rows a second on its 0.15 core, since it does come back.
+func TestARelayThatIsShortOfCoresIsBackWithinTwentySeconds(t *testing.T) {
+	t.Parallel()
+	if openbug.Fails(t, 1300, `was back after [0-9.]+s`) {
+		return
+	}
+	relay := []int{0}
+	play := playOf(5, 85*time.Second, workload.Fault{At: 1_000, Action: workload.Starve, Validators: relay, Cores: 0.15},
+		workload.Fault{At: 2_000, Action: workload.Kill, Validators: relay}, workload.Fault{At: 27_000, Action: workload.Restart, Validators: relay})
+	play.Parameters = withRelays(5)
+	play.Costs.Weigh(30)
+	if wait := must.Get(play.Run(1)).Returns[0].Ledgers[0]; wait > 20*time.Second {
+		t.Errorf("its ledger node was back after %v", wait)
+	}
+}

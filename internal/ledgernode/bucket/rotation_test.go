@@ -301,3 +301,16 @@ func TestARotatedKeyIsRecoveredThoughKeyAgeIsLost(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestARotationLeavesNoCopyThatAFormerHolderCanOpen(t *testing.T) {
+	t.Parallel()
+	w, former := newWorld(t, new(objects.Memory), 4), must.Get(age.GenerateHybridIdentity())
+	must.Do(w.rotate(w.bucket, former))
+	must.Do(w.rotate(w.bucket, must.Get(age.GenerateHybridIdentity())))
+	v := Open(t.Context(), w.bucket, w.Network.Network, w.key).vault
+	for _, each := range must.Get(v.Copies()) {
+		if _, err := v.Recover(each.Name(), former); err == nil {
+			t.Errorf("a former holder opens %s", each.Name())
+		}
+	}
+}

@@ -747,18 +747,20 @@ func TestARelayThatRestartsPrunesNothingUntilArchivesHaveHadTimeToSpeak(t *testi
 }
 
 func TestARelayThatRestartsWaitsForAnyRelayThatMayBeAnArchive(t *testing.T) {
-	c := newCluster(t, 4, store.Options{KeepHeights: 80, SegmentSize: 2 << 10})
-	relay := c.nodes[2]
-	for len(c.finals) < 170 {
-		c.extend(nil)
-	}
-	c.follow(70, relay)
-	c.nodes[3].stop() // Its stake doesn't make it an archive.
-	relay.restart()
-	relay.Health.LinkChanged(3, false, c.now)
-	c.run(claimLifetime + time.Minute)
-	if c.follow(170, relay); relay.Store.Oldest() > 1 {
-		t.Errorf("it has pruned up to %d", relay.Store.Oldest())
+	for away := range stake.Index(4) {
+		c := newCluster(t, 4, store.Options{KeepHeights: 80, SegmentSize: 2 << 10})
+		relay := c.nodes[(away+3)%4]
+		for len(c.finals) < 170 {
+			c.extend(nil)
+		}
+		c.follow(70, relay)
+		c.nodes[away].stop() // The smallest's stake doesn't make it an archive.
+		relay.restart()
+		relay.Health.LinkChanged(away, false, c.now)
+		c.run(claimLifetime + time.Minute)
+		if c.follow(170, relay); relay.Store.Oldest() > 1 {
+			t.Errorf("with %d away, it has pruned up to %d", away, relay.Store.Oldest())
+		}
 	}
 }
 

@@ -185,6 +185,16 @@ func TestASurveyAsksAgainARelayWhoseCallHasFailed(t *testing.T) {
 	w.expectChain(w.start(forger, restarting{honest, new(atomic.Int64)}), genuine)
 }
 
+// With no handover to fetch, only the survey makes that call.
+func TestAnObserverTakesNoBlockWhileItsSurveyHasOnlyFailed(t *testing.T) {
+	w := newWorld(t, 2)
+	genuine := w.makeChain(forgery{})
+	relay := restarting{archive{feed: sending(genuine...)}, new(atomic.Int64)}
+	if w.expectChain(w.start(relay), genuine); relay.calls.Load() <= 2 {
+		t.Errorf("it has taken the chain after %d calls, which all failed", relay.calls.Load())
+	}
+}
+
 // The table retires while the observer's machine is paused, just after a survey.
 func TestAnObserverThatHasBeenAwaySurveysTheRelaysAgain(t *testing.T) {
 	testkit.Slow(t)
