@@ -83,7 +83,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [payouts](payouts.md) | Paying all holders of a bond or none, without a long block |
 | [business-day](business-day.md) | The register, zones, cut-offs and added holidays |
 | [locks](locks.md) | Delivery against an outside payment, and why the agent first says that it pays |
-| [auditing-locks-and-defaults](auditing-locks-and-defaults.md) | Rules that read members' feeds, and what five runs under faults showed |
+| [auditing-locks-and-defaults](auditing-locks-and-defaults.md) | Rules that read members' feeds, and what runs under faults showed |
 | [supervision](supervision.md) | A supervisor's reads, a proof of holders that costs transfers nothing, and a default |
 | [collateral](collateral.md) | Links, repos, pledges, cash and claims, without new rules for the queues |
 

@@ -13,17 +13,21 @@ The rules are from the specification, but their model author had by then read pa
 
 ## Runs
 
-Each is `scripts/promises/play.py`, for 150 s at 50 rows a second, with all processes on two cores that were over 90% busy. Of the case `default`, 30% of ten validators are away by each means in turn. In `default-power`, all seven or two lose power every few seconds.
+Each is `scripts/promises/play.py`, for 150 s at 50 rows a second, with all processes on two cores that other work shared. Of the case `default`, 30% of ten validators are away by each means in turn. In `default-power`, all seven or two lose power every few seconds.
 
 | Case, seed | Stories | Checks by the new rules | Wrong | Worst wait of a row |
 |---|---|---|---|---|
 | `default`, 378804 | 25 | 421 | none. A story forgot `--unsolicited`, so its own expectations failed | 3.2 s |
-| `default`, 649578 | 27 | 500 | none | 3.1 s |
+| `default`, 649578 | 27 | 500 | none | 3.2 s |
 | `default`, 862371 | 17 | 344 | none | **15.5 s, and 116 rows late** |
 | `default`, 455625 | 24 | 444 | none | 4.9 s |
 | `default-power`, 832300 | 20 | 385 | none | 4.2 s |
 
 The third run failed `ten-seconds`. From 80 s to 140 s, the median time from a block's proof to its being stored was 200 to 400 ms on the shared disk, against under 20 ms before and after, and the late rows are all from then. We blamed the cores first, but threads waited less than in the runs that passed. We don't know what loaded the disk.
+
+One more run, of no listed case, told the stories beside a night of 200,000 trades on four validators (seed 764610). Its 26 stories passed 471 checks, but no close-out or request about a lock happened to await its turn. `holders` missed the stories' 15 s in 19 of 23 tries there, three of them at once and some while the nodes were stopped. It fetches every member's whole statement, here of 400,000 accounts, even for a bond with three holders.
+
+`TestTheBuyerGetsLockedBondsIfAndOnlyIfItHasPaid -every-order` passed once, in 188 s, for all 24 orders and both connectors.
 
 ## What disagreed
 
