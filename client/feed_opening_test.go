@@ -2,6 +2,7 @@ package client
 
 import (
 	"crypto/tls"
+	"errors"
 	"io"
 	"net/http"
 	"sync"
@@ -9,11 +10,14 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/bubble"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 	"github.com/tidewater-clearing/tidewater/proto/tidewater/v1/tidewaterv1connect"
+	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
 // The times are the bubble's, so they don't depend on the machine.
@@ -84,5 +88,29 @@ func TestAFeedThatIsLeftIsClosed(t *testing.T) {
 		must.Get(o.receive())
 		o.close()
 		eventually(t, "the answer is closed", func() bool { return answers.Load() == 0 })
+	})
+}
+
+// The node refuses a key that it has yet to hear of, and shows the newest block before that refusal arrives.
+func TestARefusalCountsAsOfWhenTheFeedWasOpened(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		network := startPaid(t, 4)
+		var catchUp atomic.Pointer[func()]
+		c := warmClient(t, network, []Node{own(startLiar(t, network, 0, lie{feed: func(*v1.FeedRequest) error {
+			if first := catchUp.Swap(nil); first != nil {
+				(*first)()
+				return connect.NewError(connect.CodeUnauthenticated, errors.New("no such key"))
+			}
+			return nil
+		}}))})
+		must.Get(c.bestFloor(testContext(t)))
+		show := func(behind uint64) {
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			c.links[0].height = c.floor() - behind
+		}
+		show(1)
+		catchUp.Store(new(func() { show(0) }))
+		must.Succeed(t, c.feedUntil(testContext(t), payer, FeedRequest{}, func(*receipt.FeedPage) (bool, error) { return true, nil }))
 	})
 }
