@@ -17,6 +17,21 @@ import (
 // that is in use sends batches, and each batch costs all relays a packet. But a relay sends each instruction about 17 times.
 const entryRate = 600
 
+// keylessWeight is how many instructions one counts for if the client has no key to dispatch it with. It can then go only in
+// an express lane, which holds a few hundred for each block, so the client must turn to another relay much sooner.
+const keylessWeight = 8
+
+// weight is what a submission adds to its relay's burden, in instructions.
+func (s *submission) weight() float64 {
+	weight := len(s.items)
+	for _, e := range s.envelopes {
+		if e.dispatcher == nil {
+			weight += (keylessWeight - 1) * e.count
+		}
+	}
+	return float64(weight)
+}
+
 // What counts against a relay, in steps of entryRate.
 const (
 	// regionBurden is for being in the wrong region. It is lastCallBurden if the way there would cost the envelope its block.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/bubble"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
@@ -54,6 +55,31 @@ func TestAPeakAvoidsRelaysThatAreSlowOrHaveJustComeBack(t *testing.T) {
 		if shares[l] > 0 {
 			t.Errorf("relay %d got %d envelopes", number, shares[l])
 		}
+	}
+}
+
+// Bug 1330: among 24 relays an express lane holds about 500 DVPs for each block.
+func TestOnlyWhatHasNoDispatcherIsSpreadToFitTheExpressLanes(t *testing.T) {
+	const perBlock, perEnvelope, lane = 3000, 10, 500
+	mostAtOneRelay := func(dispatcher *instruction.Signer) (most int) {
+		c, now, shares := clientInAPeak(), time.Now(), map[*link]int{}
+		for range perBlock / perEnvelope {
+			s := &submission{
+				items: slices.Repeat([]*item{new(item)}, perEnvelope), outstanding: perEnvelope,
+				envelopes: []*envelope{{count: perEnvelope, dispatcher: dispatcher}},
+			}
+			c.sendCopy(s, now)
+			l := s.copies[0].link
+			shares[l] += perEnvelope
+			l.unacknowledged, most, now = nil, max(most, shares[l]), now.Add(modelInterval*perEnvelope/perBlock)
+		}
+		return most
+	}
+	if most := mostAtOneRelay(nil); most > lane {
+		t.Errorf("without a key, one relay got %d instructions for a block", most)
+	}
+	if most := mostAtOneRelay(new(instruction.Signer)); most < perBlock/3 {
+		t.Errorf("with a key, the home got only %d instructions for a block", most)
 	}
 }
 

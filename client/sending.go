@@ -220,7 +220,7 @@ func (c *Client) sendTo(l *link, s *submission, tailed bool, now time.Time) {
 		out.Room = s.roomRequest()
 	}
 	if !s.isReplicated {
-		l.taken.add(float64(len(s.items)), now, time.Second)
+		l.taken.add(s.weight(), now, time.Second)
 	}
 	l.noteUnreplicated(s, held)
 	l.enqueue(s, out, now)

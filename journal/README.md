@@ -949,6 +949,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1378](bugs/bug-1378-a-new-client-blamed-relays-for-a-restart.md) | a client that learnt of a confirmed restart took its relays for failed | mended |
 | [1395](bugs/bug-1395-left-feeds-used-up-a-connection.md) | feeds that were left used up a connection | mended |
 | [1396](bugs/bug-1396-a-slow-relay-heard-of-no-checkpoint.md) | a relay that fell behind short blocks heard of no checkpoint | mended |
+| [1330](bugs/bug-1330-an-observer-overfilled-express-lanes.md) | an observer overfilled a few express lanes | mended |
 
 | What no design can mend | |
 |---|---|
