@@ -515,3 +515,17 @@ func (d *depository) holding(account instruction.Account, asset string) uint64 {
 	}
 	return 0
 }
+
+// Once its seller has only 40 bonds left, the part costs 80 and not 200. The buyer then gets 100, and the rival wants that too.
+func TestAPartThatHasBecomeCheaperIsRetriedAtItsNewPrice(t *testing.T) {
+	for _, version := range []genesis.Version{genesis.Version3, genesis.NewestVersion} {
+		d := foundDepository(t, nil, nil, func(file *genesis.File) { file.Version = version })
+		d.block(payment("all", 3, 1, 1000_00, instruction.Schedule{}),
+			sale(instruction.DVP, "part", 2, 3, 200, 400_00, urgentlyInParts), payment("rival", 3, 1, 100_00, waits))
+		d.block(gift("most", 2, 0, 60))
+		d.idle(2)
+		if got := slices.Concat(d.block(payment("cash", 1, 3, 100_00, instruction.Schedule{})), d.block()); !hasLeaf(got, "part partly") {
+			t.Errorf("in version %d: %q", version, got)
+		}
+	}
+}

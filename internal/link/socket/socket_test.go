@@ -80,7 +80,7 @@ func TestBetweenMachinesEachEndMustHaveTheKey(t *testing.T) {
 	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	address, proven := listener.Addr().String(), Accept(t.Context(), listener, key)
 	if _, err := Dial(t.Context(), address, wrong); err == nil {
-		t.Error("a validator took a stranger for its ledger node")
+		t.Fatal("a validator took a stranger for its ledger node")
 	}
 	careless := sharing(wrong, nil)
 	careless.VerifyConnection = nil
