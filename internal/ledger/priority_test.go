@@ -101,11 +101,12 @@ func TestATradeThatIsPutOnHoldDuringACycleIsNotNetted(t *testing.T) {
 
 // The circle can't settle without a rival, member 1's sale. It leaves member 3 enough for one of its two payments.
 func TestTheTradeWithPriorityGetsTheCashThatACircleBrings(t *testing.T) {
-	d := newDepository(t)
-	d.block(append(circle(5150_00), payment("all", 3, 0, 1000_00, instruction.Schedule{}), sale(instruction.FOP, "hopeless", 1, 0, 550, 0, urgently),
-		payment("urgent", 3, 0, 100_00, urgently), payment("ordinary", 3, 0, 150_00, waits))...)
-	if got := d.block(); !hasLeaf(got, "c settled") || !hasLeaf(got, "urgent settled") {
-		t.Errorf("%q", got)
+	for version, d := range withEachNetting(t) {
+		d.block(append(circle(5150_00), payment("all", 3, 0, 1000_00, instruction.Schedule{}), sale(instruction.FOP, "hopeless", 1, 0, 550, 0, urgently),
+			payment("urgent", 3, 0, 100_00, urgently), payment("ordinary", 3, 0, 150_00, waits))...)
+		if got := d.block(); !hasLeaf(got, "c settled") || !hasLeaf(got, "urgent settled") {
+			t.Errorf("in version %d: %q", version, got)
+		}
 	}
 }
 
@@ -276,8 +277,7 @@ func TestADueTradeThatNettingPutsOffKeepsItsOneTry(t *testing.T) {
 
 // In version 3 the first netting puts "out" and "back" off for the urgent trades. Neither can settle alone afterwards.
 func TestADueCircleThatNettingPutsOffIsNettedAgain(t *testing.T) {
-	for _, version := range []genesis.Version{genesis.Version3, genesis.NewestVersion} {
-		d := foundDepository(t, nil, nil, func(file *genesis.File) { file.Version = version })
+	for version, d := range withEachNetting(t) {
 		now, due := instruction.Schedule{}, instruction.Schedule{Due: d.now + 2000}
 		d.block(payment("all", 0, 1, 1000_00, now), payment("all", 2, 1, 1000_00, now), payment("all", 3, 1, 1000_00, now),
 			payment("urgent", 2, 3, 400_00, urgently), payment("first", 3, 2, 600_00, due), payment("hopeless", 0, 3, 500_00, urgently),
@@ -465,6 +465,14 @@ func TestAPartKeepsItsPriorityAfterItsSellerHasRunOut(t *testing.T) {
 	}
 }
 
+// withEachNetting returns a depository of version 3, which nets in windows, and one of the newest.
+func withEachNetting(t *testing.T) map[genesis.Version]*depository {
+	return map[genesis.Version]*depository{
+		genesis.Version3:      foundDepository(t, nil, nil, func(file *genesis.File) { file.Version = genesis.Version3 }),
+		genesis.NewestVersion: newDepository(t),
+	}
+}
+
 // idle executes some blocks without instructions.
 func (d *depository) idle(blocks int) (leaves []string) {
 	for range blocks {
@@ -518,8 +526,7 @@ func (d *depository) holding(account instruction.Account, asset string) uint64 {
 
 // Once its seller has only 40 bonds left, the part costs 80 and not 200. The buyer then gets 100, and the rival wants that too.
 func TestAPartThatHasBecomeCheaperIsRetriedAtItsNewPrice(t *testing.T) {
-	for _, version := range []genesis.Version{genesis.Version3, genesis.NewestVersion} {
-		d := foundDepository(t, nil, nil, func(file *genesis.File) { file.Version = version })
+	for version, d := range withEachNetting(t) {
 		d.block(payment("all", 3, 1, 1000_00, instruction.Schedule{}),
 			sale(instruction.DVP, "part", 2, 3, 200, 400_00, urgentlyInParts), payment("rival", 3, 1, 100_00, waits))
 		d.block(gift("most", 2, 0, 60))
