@@ -135,18 +135,20 @@ func TestARestoreTakesNothingThatARestartHasGivenUp(t *testing.T) {
 // The archive has skipped to the kept chain, as one does that no peer shows the fork to.
 func TestBlocksThatWereGivenUpAreNotServedFromBelowAGap(t *testing.T) {
 	t.Parallel()
-	w := newRestartable(t, 8)
-	a := w.newArchive(nil)
-	w.grow(6, a)
-	left := w.fork(3, a)
-	w.grow(14)
-	must.Do(a.store.LeaveGapTo(18))
-	for height := uint64(19); height <= 20; height++ {
-		must.Do(a.store.Append(must.Get(w.plain.SignedOnDisk(height))))
+	for _, givenUp := range []int{3, 1} { // With a checkpoint among them, and without.
+		w := newRestartable(t, 8)
+		a := w.newArchive(nil)
+		w.grow(6, a)
+		left := w.fork(givenUp, a)
+		w.grow(14)
+		must.Do(a.store.LeaveGapTo(18))
+		for height := uint64(19); height <= 20; height++ {
+			must.Do(a.store.Append(must.Get(w.plain.SignedOnDisk(height))))
+		}
+		w.restart(6)
+		a.losePower()
+		a.expectNone(left)
 	}
-	w.restart(6)
-	a.losePower()
-	a.expectNone(left)
 }
 
 func TestGoingBackSurvivesAPowerCutAtAnyStepAndDeletesNoBlock(t *testing.T) {
