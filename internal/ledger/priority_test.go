@@ -536,3 +536,18 @@ func TestAPartThatHasBecomeCheaperIsRetriedAtItsNewPrice(t *testing.T) {
 		}
 	}
 }
+
+func scriptOfVersion3(t *testing.T, holdings []Holding, accounts []Account) *script {
+	d := foundDepository(t, holdings, accounts, func(file *genesis.File) { file.Version = genesis.Version3 })
+	return &script{T: t, play: newPlay(d), sent: map[string]sent{}}
+}
+
+// A last call doesn't sweep, and no search from its two trades leads to the circle.
+func TestInVersion3ACycleNetsAllShortTradesIfTheyAreFew(t *testing.T) {
+	s := scriptOfVersion3(t, nil, nil)
+	s.block("1s", "there PAY 0>2 EUR=6000_00 wait\nback PAY 2>0 EUR=4000_00 wait\n2x hopeless# PAY 3>77 EUR=9999_00 due=1500ms give-up=1500ms wait")
+	s.block("1200ms", "loan PAY 1>0 EUR=1000_00")
+	if s.block("1600ms", "other PAY 3>77 EUR=1"); !strings.HasPrefix(s.play.fates["there"], "settled") {
+		t.Errorf("%q", s.play.fates)
+	}
+}
