@@ -551,3 +551,20 @@ func TestInVersion3ACycleNetsAllShortTradesIfTheyAreFew(t *testing.T) {
 		t.Errorf("%q", s.play.fates)
 	}
 }
+
+// The older group's claim puts "out" and "home" off. Once the drain has settled that group, they are covered after all.
+func TestInVersion3ACircleThatASeniorPutsOffIsNettedAfterTheDrain(t *testing.T) {
+	s := scriptOfVersion3(t, nil, nil)
+	s.block("1s", `old DVP 2>77 bond=200 EUR=500_00 wait with=fee
+fee PAY 2>77 EUR=1000_00 wait with=old
+rival FOP 2>3 bond=100 due=Mon0:00
+sale DVP 77>0 bond=100 EUR=500_00 due=Mon0:00
+cover FOP 77>2 bond=100 due=Mon0:00
+out FOP 77>1 bond=600 due=Mon0:00
+home FOP 1>77 bond=500 due=Mon0:00
+there PAY 1>2 EUR=6000_00 due=Mon0:00
+back PAY 2>1 EUR=5000_00 due=Mon0:00`)
+	if s.block("Mon0:00", ""); !strings.HasPrefix(s.play.fates["old"], "settled") || !strings.HasPrefix(s.play.fates["out"], "settled") {
+		t.Errorf("%q", s.play.fates)
+	}
+}
