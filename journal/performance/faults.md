@@ -1,6 +1,6 @@
 # The fault trials
 
-`make faults` plays each trial once, on 100 validator processes at 3,000 transfers a second, and audits it. This is the last full run, at `a05faf3`, on one eight-core VM.
+`make faults` plays each trial once, on 100 validator processes at 3,000 transfers a second, and audits it. This is an earlier full run, at `a05faf3`, on one eight-core VM. [The last check](../last-check-faults.md) has a later one.
 **66 of 67 trials passed,** and none gave a wrong answer. `dark` missed the 10 s promise. `power-cut` missed in two later, partial runs: it resumed after 5.18 and 5.17 s, against a limit of 5.
 Those two trials passed at `8a2c2db`, on eight cores of a larger machine, where `power-cut` resumed after 4.47 s.
 [The journal](../faults.md) has that run and the earlier ones.

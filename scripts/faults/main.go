@@ -22,7 +22,7 @@ func main() {
 	flag.StringVar(&lab.size, "size", "--validators 100 --rate 3000", "flags for `tidelab workload`")
 	only := flag.String("only", "", "a regular expression for the names of the trials to run")
 	seeds := flag.Int("seeds", 30, "number of random schedules")
-	atOnce := flag.Int("at-once", 1, "number of networks side by side; each needs about 7 cores and 7 GB")
+	atOnce := flag.Int("at-once", 1, "number of networks side by side; each needs about 7 cores, or 10 in a flood, and 7 GB")
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
 	defer stop()
