@@ -124,7 +124,8 @@ CASES = {
     ),
     "crowd": Case(mishaps.absence, 18, 200, 80, network=DAYS, told_once=[payout_stories.crowd]),
     "long-stall": replace(small(mishaps.long_stall, 190), rate=20),
-    "pruning": Case("", 7, 3000, 300, workload="--stake equal --fixed-positions --members 20", network=PRUNING),
+    # A relay keeps the blocks since its oldest checkpoint, and two segments more. So it stops growing only after four minutes.
+    "pruning": Case("", 7, 3000, 450, workload="--stake equal --fixed-positions --members 20", network=PRUNING + " --parameter checkpoint_interval=4"),
     "sleepers": Case("sleepers", 40),
     "brink": Case("brink"),
     "stale": Case("stale", 48, 300),
