@@ -53,6 +53,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [last-check-compatibility](last-check-compatibility.md) | Old bugs' cases, upgrades under load, old commands, and tests that lost lines |
 | [rehearsal-of-the-last-check](rehearsal-of-the-last-check.md) | What `make promises` and `make faults` showed on crowded cores |
 | [last-check-faults](last-check-faults.md) | Every run of `make faults` in the last check, and the cause of each failure |
+| [last-check-promises](last-check-promises.md) | The last check: the promises, recorded under faults |
 | [full-size-version-4](full-size-version-4.md) | The peak day, the night and the grey day in protocol version 4, on the standard deployment |
 | [entitlement](entitlement.md) | A leaf may use only a few relays, and every link has a quota |
 | [parameters](parameters.md) | Committee size, timeouts and the roll call, against Dusk's values (partly superseded) |
