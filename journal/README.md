@@ -953,6 +953,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1395](bugs/bug-1395-left-feeds-used-up-a-connection.md) | feeds that were left used up a connection | mended |
 | [1396](bugs/bug-1396-a-slow-relay-heard-of-no-checkpoint.md) | a relay that fell behind short blocks heard of no checkpoint | mended |
 | [1330](bugs/bug-1330-an-observer-overfilled-express-lanes.md) | an observer overfilled a few express lanes | mended |
+| [1405](bugs/bug-1405-a-black-start-is-slow.md) | a black start's backlog takes 35 s | **open** |
+| [1406](bugs/bug-1406-waiting-transfers-hold-each-other-up.md) | waiting transfers hold each other up until the night ends | **open** |
 
 | What no design can mend | |
 |---|---|

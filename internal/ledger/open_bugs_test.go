@@ -54,3 +54,30 @@ func TestABreachedFifthHasNewKeysWithinThirtySeconds(t *testing.T) {
 		t.Errorf("%d still have their old keys", len(old))
 	}
 }
+
+// The only due trade on their positions is "brings". Member 3's trades keep the clock behind, and touch nobody else.
+func TestWaitingTransfersEndOnceNoDueTradeIsLeftOnTheirPositions(t *testing.T) {
+	if openbug.Fails(t, 1406, `(?s)rivals: still wait.*a chain: still wait.*matched: still wait`) {
+		return
+	}
+	for _, c := range []struct{ name, transfers string }{
+		{"rivals", "first FOP 0>77 bond=120\nsecond FOP 0>2 bond=120"},
+		{"a chain", "first FOP 0>2 bond=120\nsecond FOP 2>77 bond=200"},
+		{"matched", "side RECEIVE_FREE 0>2 bond=120\nfirst DELIVER_FREE 0>2 bond=120\nlater PAY 2>77 EUR=1 due=1h\nunrelated PAY 2>77 EUR=1 wait after=later"},
+	} {
+		s := newScript(t, 100_000)
+		s.play.Limits.SpareOpen = 0 // So a side takes its member's share, as after a large night of that member's.
+		s.block("1s", "300x own# PAY 3>3 EUR=10_00 due=2s\nbrings FOP 1>0 bond=50 due=2s")
+		s.play.apply(Block{Time: parseTime("2s")})
+		s.block("3s", c.transfers)
+		for range 3 {
+			s.block("3s", "")
+		}
+		if fates := s.play.fates; !strings.HasPrefix(fates["brings"], "settled") || s.play.last.Clock != parseTime("2s") {
+			t.Fatalf("%s: the trade is %q, and the clock at %d", c.name, fates["brings"], s.play.last.Clock)
+		} else if !strings.HasPrefix(fates["first"], "settled") {
+			s.play.catchUp()
+			t.Errorf("%s: still waits for the clock, and then ends as %q", c.name, s.play.fates["first"])
+		}
+	}
+}

@@ -91,3 +91,27 @@ func TestARelayThatIsShortOfCoresIsBackWithinTwentySeconds(t *testing.T) {
 		t.Errorf("its ledger node was back after %v", wait)
 	}
 }
+
+// The relays that return carry 10,000 rows a second on their 0.35 core, and take 4.5 s of a core to load their ledgers.
+func TestABlackStartsBacklogIsGoneWithinTwentySeconds(t *testing.T) {
+	testkit.Slow(t)
+	t.Parallel()
+	if openbug.Fails(t, 1405, `a row waits until [0-9.]+s after the restart`) {
+		return
+	}
+	const darkness = 20 * time.Second
+	play := playOf(10, 45*time.Second)
+	all := play.Workload.Everyone()
+	play.Workload.Faults = []workload.Fault{{At: 1_000, Action: workload.Starve, Validators: all, Cores: 0.35},
+		{At: 3_000, Action: workload.Kill, Validators: all[:3], PowerLoss: true}}
+	play.Parameters, play.Costs.Position = withRelays(10), 4500*time.Millisecond/time.Duration(len(play.Workload.Holdings))
+	play.Costs.Weigh(33)
+	if got := must.Get(play.Run(1)); got.Late+got.Unanswered > 0 {
+		t.Fatalf("a row waits %v anyway", got.Worst)
+	}
+	play.Workload.Faults = append(play.Workload.Faults, workload.Fault{At: 3_000, Action: workload.Kill, Validators: all[3:], PowerLoss: true},
+		workload.Fault{At: 23_000, Action: workload.Restart, Validators: all[3:]})
+	if got := must.Get(play.Run(1)); got.Worst-darkness > 20*time.Second {
+		t.Errorf("a row waits until %v after the restart", got.Worst-darkness)
+	}
+}
