@@ -25,8 +25,8 @@ COMPUTING = ./internal/lab/sim/... ./internal/lab/audit ./internal/lab/scenario 
 WAITING = ./scripts/faults ./scripts/mutants ./internal/desk/gateway
 WITHOUT_RACE = $(COMPUTING) $(WAITING)
 WITH_RACE = $(filter-out $(shell go list $(WITHOUT_RACE) ./internal/node),$(shell go list ./...))
-# Other tests of the replica need the detector, but not this one, which is its longest.
-LONG_AND_SERIAL = TestEveryHarmToEveryKindOfFileIsRepaired
+# Other tests of the replica and of settlement need the detector, but not these, which are their longest.
+LONG_AND_SERIAL = 'TestEveryHarmToEveryKindOfFileIsRepaired|TestTenHostileMembersDelayAStrangersManyFundedPayments'
 
 # lint vets everything. The tag turns on internal/invariant, also in the programs that tests build. On two cores the
 # simulator takes more than the usual timeout of ten minutes.
@@ -55,7 +55,7 @@ test-quick:
 test-computing:
 	@test -n "$$TIDEWATER_ISO20022_SCHEMAS" || echo "SKIPPED: checking messages against ISO's schemas needs their directory in TIDEWATER_ISO20022_SCHEMAS."
 	@test -n "$$TIDEWATER_SOLANA_STAKE" || echo "SKIPPED: comparing with Solana's stakes in epoch 780 needs their file in TIDEWATER_SOLANA_STAKE."
-	nice -n 19 env $(GO_TEST) $(COMPUTING) ./internal/ledgernode/replica
+	nice -n 19 env $(GO_TEST) $(COMPUTING) ./internal/ledgernode/replica ./benchmarks/settlement
 
 test-plain:
 	@command -v weed >/dev/null || echo "SKIPPED: the tests of a real bucket need SeaweedFS, with its program weed on the PATH."
