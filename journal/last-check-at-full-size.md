@@ -75,7 +75,7 @@ A row took 2,171 at the median and 3,644 at p99, which is 1.5 times the limit fo
 | The peak day's 3.6 and 5 s, in two runs of three | The slowest 1% of `peak-day-42` spend 2.6 of their 4.0 s before their block opens. They miss a block at a drop or a return, and that costs a whole interval. |
 | Short blocks on the standard deployment, 3 s | The pace falls back at each peak: `peak-day-44` has 341 heights where the roomy run has 779. Two ledger nodes often share two cores, and a row costs each 13 µs where 10 were wanted. |
 | The roomy deployment's 2 s | Only the first drop and return miss. The other three faults have 1.6 to 1.7 s. The median machine had 0.38 of its two cores stolen. |
-| The black start | See the open bugs in [the index](README.md). |
+| The black start | Relays that share two cores load and execute slowly, which is bug 1405. The three late rows of the roomy run look like bug 1406. [The index](README.md) has both. |
 
 ## The rig
 
