@@ -956,6 +956,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1330](bugs/bug-1330-an-observer-overfilled-express-lanes.md) | an observer overfilled a few express lanes | mended |
 | [1405](bugs/bug-1405-a-black-start-is-slow.md) | a black start's backlog takes 35 s | **open** |
 | [1406](bugs/bug-1406-waiting-transfers-hold-each-other-up.md) | waiting transfers hold each other up until the night ends | **open** |
+| [1410](bugs/bug-1410-a-buyers-draft-was-not-reserved.md) | a draft that the buyer wrote was not reserved | mended |
 
 | What no design can mend | |
 |---|---|

@@ -75,6 +75,20 @@ func TestADraftLastsUntilItsExpiry(t *testing.T) {
 	expect("cosign A.draft --key 2.key --ref B --submit", "outcome settled", "")
 }
 
+// Bug 1410.
+func TestADraftThatTheBuyerWritesLastsUntilItsExpiryToo(t *testing.T) {
+	chain, expect := openForgetfulDesk(t)
+	expect("transfer --key 2.key --ref N --cosigner-ref B --draft N.draft --from 1/0 --to 2/0 --quantity 4 --currency USD --amount 0.01 --isin "+apitest.Bond, "yet_to_sign member 1", "")
+	for _, ref := range []string{"O", "P"} {
+		expect("transfer --ref "+ref+" "+fiveOfTheBond, "outcome settled", "")
+	}
+	for _, node := range chain.Nodes {
+		waitFor(t, func() bool { return node.Ledger().FinalRefs().Bar(refs.NameOf(1, "O")) > 0 }, func() string { return "O is never forgotten" })
+	}
+	expect("cosign N.draft --key 1.key", "yet_to_sign nobody", "")
+	expect("cosign N.draft --submit", "outcome short of cash", "refused")
+}
+
 func TestADraftIsWrittenAndCosignedOffline(t *testing.T) {
 	chain, expect := openDesk(t)
 	chain.Nodes[1].Fail(apitest.Killed)

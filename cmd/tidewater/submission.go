@@ -185,10 +185,11 @@ func (s *submission) write(command *cobra.Command, in instruction.Instruction, s
 // reserve makes a draft last until its expiry. A machine that is offline can still write one, which is as safe.
 func (s *submission) reserve(command *cobra.Command, in *instruction.Instruction, signers []instruction.Signer) {
 	sender := max(0, slices.IndexFunc(signers, func(signer instruction.Signer) bool { return signer.Member == in.Sender() }))
-	err := s.ifOnline(command, func(ctx context.Context, c *client.Client) error { return c.Reserve(ctx, signers[sender], in) })
+	signer := signers[sender].Under("", 0) // A cosigner is the sender of its reservation.
+	err := s.ifOnline(command, func(ctx context.Context, c *client.Client) error { return c.Reserve(ctx, signer, in) })
 	if err != nil {
 		command.PrintErrf("warning: the ref may not be reserved (%s). If the draft is then turned away with CHECK_HISTORY, draft it again under the same ref.\n", printable(err.Error()))
-	} else if signers[sender].Member != in.Sender() && in.Checked == 0 {
+	} else if signer.Member != in.Sender() && in.Checked == 0 {
 		command.PrintErrf("note: only member %d can check its own ref. Unless its refs rise, it must write this draft itself, or the draft is turned away with CHECK_HISTORY.\n", in.Sender())
 	}
 }
