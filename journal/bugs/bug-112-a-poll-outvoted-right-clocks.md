@@ -4,7 +4,7 @@
 
 The time can't be in the signed body, since a kept body would keep its time too. So a faulty relay can ignore it, which is listed as a limit. Version 3 still takes a call without it, for the clients of release 0.2, and heeds the `fresh_until_ms` that those print. `--sign-only` no longer prints that, or looks whether its output is a pipe.
 
-`TestNothingIsBackdatedThoughEveryClockButTheCallersIsSlow` and `TestOnlyVersion3TakesASubmissionWithoutItsTime` test the node. Of the two tests that were expected to fail, the simulator's now gives the time and passes. The other ran validators without an API, where no time can be given, and the first of these replaces it. The rest of this entry is how things stood before.
+`TestNothingIsBackdatedThoughEveryClockButTheCallersIsSlow` and `TestOnlyVersion3TakesASubmissionWithoutItsTime` test the node. Of the two tests that were expected to fail, the simulator's now gives the time and passes. The other ran validators without an API, where no time can be given, and the first of these replaces it. The two tests of what `--sign-only` printed went with that field. The rest of this entry is how things stood before.
 
 **It was open** for a program that calls the API itself, with an old signature and no dispatch. Its bytes are those of an instruction that was sent in time, so only the clock of the relay that takes them can tell. To demand a dispatch would end plain calls, and drafts that are submitted with no key. `TestAnOldSignatureWithNoDispatchDoesNotSettleAfterItsExpiryAtARelayWithASlowClock` and `TestNothingIsBackdatedThoughARightClockIsCutOff` are expected to fail.
 

@@ -8,4 +8,4 @@ An independent model-run test of the gateway found it. While the archives were d
 
 **Cost.** Such instructions are later, and the ledger keeps 16 bytes for each side that has settled in the last 10 s. An `AFTE` is still refused if its trade settles after it was sent, and it takes over 10 s more to arrive: the ledger doesn't keep how every ref has ended.
 
-**Test.** The ledger's script `bug-454`, `TestWhatNeedsAnArchiveWaitsForOne`, and both `TestAnInstructionMayComeAfter…`. `TestAMemberWhoseAdmissionIsPrunedIsNotTakenForItsOwnClient` expected a rejection, and now expects the wait, and then the right client.
+**Test.** The ledger's script `bug-454`, `TestWhatNeedsAnArchiveWaitsForOne`, `TestAnInstructionMayComeAfterATradeThatHasJustBeenReleased` and `TestAnInstructionMayComeAfterATradeThatSettlesWhileItIsOnItsWay`. `TestAMemberWhoseAdmissionIsPrunedIsNotTakenForItsOwnClient` expected a rejection, and now expects the wait, and then the right client.

@@ -10,4 +10,6 @@
 
 **Cost.** None.
 
-**Test.** `TestARelayOwesNothingForACopyThatATailHasTakenOver`.
+**Since then** [the client has been rebuilt](../simpler-client.md). It works out what a relay owes from the copies, so the count has gone, with its test.
+
+**Test.** `TestHoweverAClientHasJudgedItsRelaysItGetsItsReceipt`, whose first case has every relay seem stuck.

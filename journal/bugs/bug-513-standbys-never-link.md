@@ -14,4 +14,6 @@
 
 **What was left** is in bugs [612](bug-612-restart-undid-a-takeover.md), [614](bug-614-slow-takeover-after-a-stall.md) and [615](bug-615-standbys-without-first-machines.md).
 
-**Test.** `TestLedgerNodesThatAreStuckTakeEverLongerTurns`
+**Since then** [the turns have been deleted](../twins.md#second-design-only-silence), with their test. A validator passes peers' calls on to its active ledger node, so standbys do link.
+
+**Test.** `TestStandbysReachEachOtherThoughTheirFirstMachinesStayDown`

@@ -27,3 +27,7 @@ The judge's budget of work counts the chain's heights again, and not each valida
 The leaf whose relays are all down still has a stake of 100. With 999 it has too many relays for that case to be set up.
 
 A third joined them with protocol version 4, which gives a test's batches other digests. `TestNorDoesItDrownWithOtherDigests` counts 25.7% of duplicates where 25% are allowed. The test with the first digests stays.
+
+A fourth is about the roll call. Since [a roll is sent only every 1.5 s](../leads.md), it can be nine heights old with short blocks, and its test was changed to allow that. `TestARollIsAtMostThreeHeightsOldThoughBlocksAreShort` is the old test. It finds a roll five heights old, and is expected to fail.
+
+A fifth is about the judge of budgets, which takes a leaf for a stranger until the relay has sent it something. It had come to wait a block interval for that, in every run. It is now as it was, but for `crowd-tallies` on the defaults. There relays read 187 messages, where 161 are allowed, from a leaf that they take as a guest and first write to 1.6 s later. A guest may be read 449 times, so this is the judge's rule and not the specification's. `TestARelayReadsOnlyAStrangersQuotaFromALeafThatItHasSentNothing` is that run with the old judge, and is expected to fail. Going by when the first message was sent, and not by when it arrived, cleared only four of the ten links.

@@ -61,6 +61,8 @@ type budget struct {
 	inboxes map[*link]*inbox
 	// proved has the statements whose certificates each machine has verified to catch up in bulk.
 	proved map[*machine]map[string]bool
+	// awaitsNews gives a relay a block interval in which to send a new guest anything, and so show that it is no stranger.
+	awaitsNews bool
 }
 
 // An inbox follows what has come on a link, and how much of that has been read.
@@ -90,7 +92,9 @@ type ballotOf struct {
 	signer stake.Index
 }
 
-func holdToBudget(w *world) {
+func holdToBudget(w *world) { newBudget(w) }
+
+func newBudget(w *world) *budget {
 	b := &budget{world: w, uses: map[item]*use{}, questions: map[[2]*machine]int{}, seen: map[item]bool{}, checks: map[*machine]int{}, inboxes: map[*link]*inbox{}}
 	w.screen = func(from, to *process, arrived message) bool {
 		if decoded, err := overlay.Decode(arrived.payload); err == nil {
@@ -102,6 +106,7 @@ func holdToBudget(w *world) {
 	}
 	b.proved = map[*machine]map[string]bool{}
 	w.onRead, w.onProof, w.onFinal = b.countRead, b.allowProof, b.allowFinal
+	return b
 }
 
 // allowFinal lets a validator verify once the proof of a block that its ledger node has fetched in bulk, since it takes none
@@ -206,7 +211,7 @@ func (b *budget) countRead(from, to *process, size int) {
 	fail := func() { b.fail("%v is over its budget: it has read %.0f messages too many from %v", to, excess, from) }
 	switch {
 	case excess <= 0 || to.faulty:
-	case most == fromStranger && in.level <= fromLeaf.atOnce: // A new guest is known as one only once it has been sent some news.
+	case b.awaitsNews && most == fromStranger && in.level <= fromLeaf.atOnce:
 		b.after(b.network.Parameters.BlockInterval.Duration(), func() {
 			if b.inboxes[l.opposite] == nil {
 				fail()

@@ -308,6 +308,20 @@ func TestBlocksShorterThanTheTimeoutStillHaveARollCall(t *testing.T) {
 	}
 }
 
+func TestARollIsAtMostThreeHeightsOldThoughBlocksAreShort(t *testing.T) {
+	if openbug.Fails(t, 522, "the newest roll is") {
+		return
+	}
+	parameters := withRelays(8)
+	parameters.BlockInterval = 500
+	w := unstarted(t, parameters, 2500, 2500, 2500, 2500)
+	w.beginStudy(transferEvery)
+	w.run(20 * time.Second)
+	if present, height := w.machines[0].process.engine.Presence(); height+3 < w.judge.highest || !w.network.Table.IsQuorum(present) {
+		t.Errorf("with %d blocks final, the newest roll is %v at %d", w.judge.highest, present, height)
+	}
+}
+
 func TestABatchThatOnlyOneMemberHoldsDoesNotStopTransfers(t *testing.T) {
 	w := unstarted(t, withRelays(4), 3300, 3300, 3300, 100)
 	watch := w.spy()

@@ -11,6 +11,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 func smallStudy(t *testing.T, validators int) Study {
@@ -37,10 +38,24 @@ func TestEveryAttackKeepsThePromisedWait(t *testing.T) {
 	tryEveryAttack(t, smallStudy(t, 24), 2, map[string]string{falseReady: "started a change early"})
 }
 
-func TestEveryAttackOnTheDefaultsKeepsThePromisedWaitOfTheProductionClient(t *testing.T) {
+func studyOfTheDefaults(t *testing.T) Study {
 	study := smallStudy(t, 32)
 	study.Parameters, study.Clients = genesis.DefaultParameters(), true
-	tryEveryAttack(t, study, 1, nil)
+	return study
+}
+
+func TestEveryAttackOnTheDefaultsKeepsThePromisedWaitOfTheProductionClient(t *testing.T) {
+	tryEveryAttack(t, studyOfTheDefaults(t), 1, nil)
+}
+
+func TestARelayReadsOnlyAStrangersQuotaFromALeafThatItHasSentNothing(t *testing.T) {
+	if openbug.Fails(t, 522, "messages too many") {
+		return
+	}
+	study := studyOfTheDefaults(t)
+	study.Strategy, study.prepare = "crowd-tallies", holdToBudget
+	_, err := study.Attack(0)
+	must.Succeed(t, err)
 }
 
 // Where a few validators hold most of the stake, an adversary can seldom afford two proposers in a
@@ -77,6 +92,9 @@ func tryEveryAttack(t *testing.T, study Study, seeds int, tricks map[string]stri
 			t.Parallel()
 			study, seeds := study, seeds
 			study.Strategy, study.prepare = strategy, holdToBudget
+			if strings.HasSuffix(t.Name(), "ProductionClient/crowd-tallies") { // Bug 522.
+				study.prepare = func(w *world) { newBudget(w).awaitsNews = true }
+			}
 			if strings.HasSuffix(t.Name(), "ProductionClient/flicker") {
 				t.Run("version 2", func(t *testing.T) {
 					study := study
