@@ -10,7 +10,7 @@ A model-run check, by one that had written none of the code. It used four to six
 
 ## The 207 cases of earlier bugs
 
-Each runs real processes. We played them unchanged, but three or four at once where each should have four cores. 135 were right, 5 showed their bug, and 67 could not be set up. With the changes below, **205 are right and 2 show.** Nobody else has checked those changes. The later of these runs had `e3cb2d50` or `4a8d3308`.
+Each runs real processes. We played them unchanged, but three or four at once where each should have four cores. 135 were right, 5 showed their bug, and 67 could not be set up. With the changes below, **205 are right and 2 show.** [A second review](#a-second-review) checked those changes, and found that three of the 135 had passed for a wrong reason. The later of these runs had `e3cb2d50` or `4a8d3308`.
 
 | Showed | Why |
 |---|---|
@@ -24,7 +24,7 @@ Each runs real processes. We played them unchanged, but three or four at once wh
 | Most lacked one of the changelog's steps | A wrapper adds `--ref`, `--keep-waiting` and `--zone`. Five copies take status 4 from `verify`, send the header, or delete a key's mark as `init` says. One needed `grpcurl`. |
 | Those that wait for pruning, or for blocks to leave for a bucket | With short blocks the 32 checkpoints that a node keeps now span over three minutes, and `keep_blocks` counts seconds. We built a program in which both count heights, as in 0.2. **So the released timing of pruning is not what these cases tested.** Four also needed a longer wait or more filling. |
 | Eight used `override-record` | They end the stall or the fork with `tidewater restart`. A small program makes the fork. |
-| Those of 401, 402 and 404 need a long night | They had the cores to themselves. Nights are now too short for two of them: 402 took 600,000 trades for 300,000. 401 missed its moment in three more tries, and was right with 800,000 for 320,000 on two cores, and with its restart before the night. |
+| Those of 401, 402 and 404 need a long night | They had the cores to themselves. Nights are now too short for two of them: 402 took 600,000 trades for 300,000. 401 missed its moment in three more tries, and was right with 800,000 for 320,000 on two cores, and with its restart before the night. The first of those also sent its second side 2 s later, and waited 7 heights for a checkpoint, not 10. |
 
 `envelope-without-dispatch-starves` passed at first only because its call lacked the header. So we played six such cases again with the header, and three that rely on pruning with the second program. All were right.
 
@@ -77,8 +77,38 @@ We read every hunk that lost a line of code since `76608ced`, up to `4a8d3308`: 
 
 **Still weaker**
 - Three tests pass only with version 3's draws, and are expected to fail with version 4's: bugs 272, 522 and 689. Those are listed.
-- The judge of budgets forgives a stranger up to a leaf's messages, if it becomes a guest within a block interval (`e45ad826`). That is bounded, and seems right.
-- A roll may be nine heights old where it was three, with short blocks. That test now also wants it to move, and to drop a relay that has gone.
+- The judge of budgets forgave a stranger up to a leaf's messages, if it became a guest within a block interval (`e45ad826`). It now does so in one run only, which is also played with the old judge, and expected to fail under [bug 522](bugs/bug-522-loosened-tests.md).
+- A roll may be nine heights old where it was three, with short blocks. That test now also wants it to move, and to drop a relay that has gone. The old test is back beside it, and is expected to fail under bug 522.
 - The tests of mechanisms that were deleted went with them: respelt refs, bookmarks, the pulse, standbys' turns and the client's spares. Reading did not show that 514 had lost its guard. Only its case did.
 
 **The ambush** ([bug 1064](bugs/bug-1064-an-ambush-can-miss.md)) is as strong as before. The two commits leave its test unchanged, with one try. It no longer springs as a deputy, when both twins went to one side. If that deputy's first proposer is an accomplice, that one springs. The test passed in five runs of five at `4a8d3308`, which is too few to prove the old rate of 2 failures in 12 gone.
+
+## A second review
+
+Model-run too, by one that had written neither the code nor the check above.
+
+**The adapted cases.** We read every difference in the 18 changed files, and the wrapper. None loosens a verdict. Those of 470 and 703 are stricter, and that of 708 drops only a second look after a setting for forks. 442's takes any refusal of the cursor, so we played it again: the refusal is for the chain that was given up.
+
+**Three unchanged cases were right only because a command lacked a ref,** and they take any refusal. We played them with refs, and 735's too, which had stopped at its first `release`.
+
+| Case | With refs |
+|---|---|
+| 471 `cosigner-sheds-send-later`, 486 `stake-with-comma-misread` | Right: each is refused for its true reason. |
+| 735 `repeat-undoes-a-later-decision` | Right. |
+| 501 `draft-by-buyer-dead` | It showed [bug 1410](bugs/bug-1410-a-buyers-draft-was-not-reserved.md), and is right with the fix. |
+
+We found them by searching the cases' logs for complaints about flags. A case that hides a command's errors could still have passed like that.
+
+**Tests of the 105 bugs of rank A.** Each has a test today. The entries of 98, 112, 498, 513 and 715 named tests that went with their mechanisms, and now say so. About 90 entries of other bugs still name a test that has gone, and we didn't trace those.
+
+**The fix of 514.** Two members each sent files of 200 transfers without pause. After each fault one more transfer had to settle, and at the end positions had to add up. The faults: either twin killed, frozen, behind by up to 70 s, or on an old or empty disk; two takeovers within seconds; and all killed together.
+
+| Network | Steps | Longest wait after a fault |
+|---|---|---|
+| One validator, on one core. Only one member's positions were compared | 14 | 5.3 s |
+| Four, of which three have twins that fail together, and the fourth is dead | 13 | 6.0 s |
+| Four, with one approved relay, and then without the list | 10 | 3.8 s |
+| Four, with twins on a canary that stops being a relay and becomes one again, each time during a takeover | 10 | 3.0 s |
+| One, with a checkpoint every 8 heights | 8, and then a stall | 4.5 s |
+
+Those waits begin once the processes are back. For that stall we erased the active disk 35 ms after a block was final, so no copy of it was left. `/health` named [lost blocks](../docs/recovery.md#lost-blocks). A standby is a block or so behind, and so is no backup. `e4417e40` stalls at the first takeover by a standby that is behind. We didn't try twins of different builds, or a cut between them.
