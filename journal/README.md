@@ -9,6 +9,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 
 | The newest decisions, of release 0.3 | |
 |---|---|
+| [end-of-the-round](end-of-the-round.md) | What release 0.3 meets, what it misses, and what to do next |
 | [version-4](version-4.md) | One version for all new rules, a recording before it, and what a new chain id did to the seeds |
 | [restart](restart.md) | One signed restart for forks, restores, lost records and a lost third, in place of three procedures |
 | [confirming-a-restart](confirming-a-restart.md) | How verifiers, clients, gateways and observers stop at a restart, and a desk lists what it lost |

@@ -2,7 +2,7 @@
 
 **The problem.** The manual had 33,423 words, by `cat docs/*.md | wc -w`, and the aim was 24,000. Each feature had added its edge cases to a page, so a reader met the exceptions before the rule.
 
-**It now has 29,300, which misses the aim.** An editor who wrote none of it (a model) read each page, and checked its commands, flags and names against the programs.
+**It then had 29,300, which misses the aim.** A second reader put about 30 lost caveats back, and with the new figures it has 30,000. An editor who wrote none of it (a model) read each page, and checked its commands, flags and names against the programs.
 
 | What went | Where it still stands |
 |---|---|
