@@ -958,6 +958,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1405](bugs/bug-1405-a-black-start-is-slow.md) | a black start's backlog takes 35 s | **open** |
 | [1406](bugs/bug-1406-waiting-transfers-hold-each-other-up.md) | waiting transfers hold each other up until the night ends | **open** |
 | [1410](bugs/bug-1410-a-buyers-draft-was-not-reserved.md) | a draft that the buyer wrote was not reserved | mended |
+| [1415](bugs/bug-1415-a-lock-was-alleged-as-a-free-delivery.md) | a lock was alleged without its agent and amount | mended |
+| [1416](bugs/bug-1416-a-lock-within-one-account.md) | a lock within one account got a late and garbled rejection | mended |
 
 | What no design can mend | |
 |---|---|

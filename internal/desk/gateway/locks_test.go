@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -96,6 +97,7 @@ func TestALockThatCannotBeHonouredIsRejected(t *testing.T) {
 		"CASH": {{"FREE", "APMT"}, {"<Id>3<", "<Id>2<"}, {"<Id>3<", "<Id>0<"}, {"<Intrmy>", "<Cdtr><Id><BICFI>BANKZZ22</BICFI></Id></Cdtr>$0"},
 			{"<PrtlSttlmInd>", "<SttlmTxCond><Cd>DLWM</Cd></SttlmTxCond>$0"}},
 		"IIND": {{"<CmonId>DEAL-77</CmonId>", ""}},
+		"SAFE": {{"M002ZZ22", "M001ZZ22"}},
 		"SETS": {{"NPAR", "PART"}},
 		"DMON": {{"<SttlmAmt>.*</SttlmAmt>", ""}, {"CRDT", "DBIT"}},
 	} {
@@ -131,4 +133,28 @@ func TestATakeOverIsConfirmedToTheSuccessorAndToTheDefaulter(t *testing.T) {
 		o.expect(want)
 		o.validate()
 	}
+}
+
+func TestAnAllegementOfALockNamesItsAgentAndAmount(t *testing.T) {
+	o := inMemory(t)
+	purchase := ledgertest.Locked(o.purchase("P", 500), 3)
+	purchase.Kind, purchase.Currency, purchase.Amount = instruction.ReceiveFree, "", 0
+	purchase.Lock.Currency, purchase.Lock.Amount = "EUR", 50125
+	o.offerAndSettle(purchase)
+	o.offer(instruction.Instruction{Kind: instruction.Admit, Ref: "A", Subject: 4, Key: ledgertest.Key(4, 0), BIC: "AGNTZZ22XXX"}, 3)
+	o.settle()
+	sale := purchase
+	sale.Kind, sale.Ref, sale.From, sale.To = instruction.DeliverFree, "S", purchase.To, purchase.From
+	sale.Lock = &instruction.Lock{Agent: 4, Currency: "JPY", Amount: 7, Hashes: purchase.Lock.Hashes}
+	o.offerAndSettle(sale)
+	o.expect("sese.028\nsese.028")
+	for i, want := range []string{
+		`<PrtryId><Id>3</Id><Issr>TDWR</Issr></PrtryId></Id></DbtrAgt></CshPties><SttlmAmt><AmtCcy="EUR">501.25</Amt><CdtDbtInd>DBIT<`,
+		`<BICFI>AGNTZZ22XXX</BICFI></Id></DbtrAgt></CshPties><SttlmAmt><AmtCcy="JPY">7</Amt><CdtDbtInd>CRDT<`,
+	} {
+		if got := strings.Join(strings.Fields(string(o.received[i].data)), ""); !strings.Contains(got, want) || !strings.Contains(got, "<Pmt>FREE<") {
+			t.Errorf("the allegement is not FREE with %s:\n%s", want, o.received[i].data)
+		}
+	}
+	o.validate()
 }

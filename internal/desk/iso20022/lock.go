@@ -24,6 +24,8 @@ func (r *reader) readLock() {
 		r.fail("CASH", "The gateway has not been told the URL of the agent %v.", agent)
 	case len(parties.parts()) > 1 || cashAccountIn(named) != "" || cashAccountIn(r.body.at("QtyAndAcctDtls")) != "":
 		r.fail("CASH", "The agent pays between the accounts that it has for the two members, so no other cash party or account can be named.")
+	case r.in.From == r.in.To:
+		r.fail("SAFE", "A trade with an outside payment must be between two different accounts.")
 	case r.in.Schedule.Matching.CommonRef == "":
 		r.fail("IIND", "A trade with an outside payment needs a CmonId that is new.")
 	case r.in.Schedule.Partial || r.in.Schedule.Links.With != "":
@@ -37,4 +39,16 @@ func (r *reader) readLock() {
 // AgentURL returns where an agent gives its hashes, or "".
 func (s *Settings) AgentURL(agent Party) string {
 	return cmp.Or(s.AgentURLs[agent.number()], s.AgentURLs[agent.BIC])
+}
+
+// allegedPayment gives the amount, and a lock's agent. A sese.028 has no Intrmy, so that is the debtor's agent.
+func (t *trade) allegedPayment() []*element {
+	lock := t.in.Lock
+	if lock == nil {
+		return list(t.amount("SttlmAmt", t.in.Amount))
+	}
+	agent := t.partyNumbered(lock.Agent)
+	amount := &element{name: "Amt", currency: lock.Currency, text: instruction.FormatAmount(lock.Currency, lock.Amount)}
+	return list(group("CshPties/DbtrAgt", cmp.Or(leaf("Id/BICFI", agent.BIC), agent.id())),
+		group("SttlmAmt", amount, leaf("CdtDbtInd", cashDirection(t.receives))))
 }

@@ -329,7 +329,7 @@ func (d *Desk) Allege(r *receipt.Receipt) Reply {
 	ours := d.trade(&r.Instruction, new(Message))
 	theirs := *ours
 	theirs.receives = !ours.receives
-	return ours.reply(Allegement,
+	return ours.reply(Allegement, append(list(
 		leaf("TxId", fmt.Sprintf("%.16x", r.Instruction.RefKey())),
 		group("SttlmTpAndAddtlParams", append(theirs.direction(), ours.commonReference())...),
 		group("TradDtls", ours.tradeDate(), ours.settlementDate(int64(r.Time))),
@@ -338,5 +338,5 @@ func (d *Desk) Allege(r *receipt.Receipt) Reply {
 		theirs.financingDetails(),
 		group("SttlmParams", leaf("HldInd", strconv.FormatBool(r.Progress.Held != 0)), ours.transactionType(),
 			leaf("PrtlSttlmInd", pick(ours.in.Schedule.Partial, "PART", "NPAR"))),
-		ours.chain(deliverers), ours.chain(receivers), theirs.amount("SttlmAmt", ours.in.Amount))
+		ours.chain(deliverers), ours.chain(receivers)), theirs.allegedPayment()...)...)
 }
