@@ -87,7 +87,7 @@ We read every hunk that lost a line of code since `76608ced`, up to `4a8d3308`: 
 
 Model-run too, by one that had written neither the code nor the check above.
 
-**The adapted cases.** We read every difference in the 18 changed files, and the wrapper. None loosens a verdict. Those of 470 and 703 are stricter, and that of 708 drops only a second look after a setting for forks. 442's takes any refusal of the cursor, so we played it again: the refusal is for the chain that was given up.
+**The adapted cases.** We read every difference in the 18 changed files, and the wrapper. None loosens a verdict. Those of 470 and 703 are stricter, and that of 708 drops only a second look after a setting for forks. 442's takes any refusal of the cursor, so we played it again: the refusal is for the chain that was given up. 401's shorter wait might have missed its checkpoint, so we played it with the old wait, and nights of 900,000 and 1,100,000 trades. Both were right.
 
 **Three unchanged cases were right only because a command lacked a ref,** and they take any refusal. We played them with refs, and 735's too, which had stopped at its first `release`.
 
