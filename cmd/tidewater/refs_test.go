@@ -123,6 +123,7 @@ func TestRequestsThatStopATradeNeedNoRef(t *testing.T) {
 	for _, request := range []string{"hold", "hold", "cancel"} {
 		expect(request+" --key 1.key --target T", "outcome done: T "+done[request]+" kind "+strings.ToUpper(request)+" sender 1 ref ~", "")
 	}
+	expect("release --key 1.key --target T", "", `"ref" not set`)
 }
 
 func TestOnlyTheirOwnerCanReadReceiptsAndDrafts(t *testing.T) {

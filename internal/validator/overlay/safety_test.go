@@ -415,6 +415,16 @@ func TestForgedAccusationsHideNoTrueOne(t *testing.T) {
 	c.mustPlay("d has forged votes of e", "run 50ms\nforge rival ratify 5.0 from=f to=b\nawait b proves that f broke once")
 }
 
+// A relay that passed it on would itself be banned by the collector, which fails the cluster.
+func TestALeafsWrongVoteGoesNoFurtherThanItsRelay(t *testing.T) {
+	c := newCluster(t)
+	c.faulty = stake.SetOf(leafF)
+	c.mustPlay("begin", "await all attested 4.*\nstop f\nhold ratify 5.0 from=abcde\nawait abcd signs ratify 5.0")
+	statement := c.blockNamed("5.0").Statement(chain.Ratify)
+	c.tellRelays(leafF, &Votes{Statement: statement, Ballots: []Ballot{{Signer: leafF, Signature: c.Vote(statement, leafE).Signature}}})
+	c.mustPlay("then", "await abcd bans f within=500ms")
+}
+
 // The made-up statements come before the true ones, and the first copy of one of f's votes is false.
 func TestMadeUpVotesThatComeFirstHideNoEvidence(t *testing.T) {
 	network := chaintest.New(t, append(slices.Repeat([]uint64{1000}, 4), slices.Repeat([]uint64{1}, 20)...), func(file *genesis.File) {
