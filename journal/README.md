@@ -53,6 +53,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [last-check-at-full-size](last-check-at-full-size.md) | Every day of the target on the final code, and the highest rate |
 | [last-check-timings](last-check-timings.md) | Three versions in turn on one machine, and the night, short blocks and a replay on the final code |
 | [last-check-compatibility](last-check-compatibility.md) | Old bugs' cases, upgrades under load, old commands, and tests that lost lines |
+| [last-check-seeds](last-check-seeds.md) | Mutants, fuzzing, new seeds, and the tests of open bugs |
 | [rehearsal-of-the-last-check](rehearsal-of-the-last-check.md) | What `make promises` and `make faults` showed on crowded cores |
 | [last-check-faults](last-check-faults.md) | Every run of `make faults` in the last check, and the cause of each failure |
 | [last-check-promises](last-check-promises.md) | The last check: the promises, recorded under faults |
