@@ -65,12 +65,15 @@ The judge has up to 57 checks. We falsified a record in 18 ways, and each broke 
 | `4a015549` | 81010 | 4,900 | 0.7 s | Kept |
 | `4a015549` | 81011 | 225,200 | 7.3 s | Kept. Two nights shared a seed and a file by our mistake, so their desks' record was not judged |
 | `4a015549` | 81012 | 59,000 | 4.4 s | Kept |
+| `f79cb015`, after the last fix | 81050 | 5,700 | 1.7 s | Kept |
+| `f79cb015` | 81051 | 223,900 | 5.3 s | Kept |
+| `f79cb015` | 81052 | 59,900 | 9.9 s | Kept, but narrowly. These three shared eight cores, and we did not trace that wait |
 
 The judge was wrong twice. It read a frozen bond from the wrong field. And it took a lock for a frozen *buyer* for a movement, though nothing reaches the buyer then. It now checks that no payment starts for one.
 
 Two things are as documented, and worth knowing:
 
-- **A declared loss cost three buyers their payment.** The bank had paid for locks that the restart gave up, and on the kept chain the sellers were short. No ledger can take that back, and [the manual](../docs/outside.md#running-an-agent) now says to look for them.
+- **A declared loss cost five buyers their payment,** in three runs. The bank had paid for locks that the restart gave up, and on the kept chain those lapsed, expired or never came. No ledger can take that back, and [the manual](../docs/outside.md#running-an-agent) now says to look for them.
 - **Reads waited 15 s while transfers took 3 s.** A quarter of stake was down, another relay's ledger node too, and a third relay was on its standby, which desks don't know. So relays with under a third of stake could answer.
 
 ## `make promises`
@@ -95,11 +98,23 @@ First we played nine cases on `e4417e40`, with seed 81001, on four cores that al
 
 **A standby runs a second behind.** It asks its twin for a block just before that has stored it, and then rests for 1 s. Its repairs wait meanwhile, so they get half of the time. We did not change that.
 
-**`flat-disk` had gone unexercised.** Checkpoints now count in seconds, so no relay pruned within the case `pruning`. It is now longer, with checkpoints twice as often. The script also ran seven cases at once, however few cores it was allowed.
+**`flat-disk` had gone unexercised.** Checkpoints now count in seconds, so no relay pruned within the case `pruning`. It is now half as long again, with checkpoints twice as often. On `f79cb015`, with seed 81040 and in memory, it kept `flat-disk`, and waited 3.1 s at worst.
+But **it broke `feeds`.** The checker asked each node once, a second after it had restarted them all, and now only the archives had whole feeds. Started again from that data, each archive said "retry in 1s" for a moment, and then gave all 138,355 outcomes of the member that we asked for. The checker now asks for up to 10 s. We played only `quick` after that change, and nobody else has reviewed either.
+The script also ran seven cases at once, however few cores it was allowed.
 
 ## The five workloads
 
-On 64 validators at their full rates, with their data in memory, `tag-team`, `cutoff-whales` and `tail-stampede` passed on `4a8d3308`.
+Each ran on 64 validators at its full rate, on 12 cores, with the nodes' data in memory. All passed, with no late row and no broken check.
+
+| Workload | Build | Rows | Worst wait |
+|---|---|---|---|
+| `tag-team` | `4a8d3308` | 330,000 | 4.8 s |
+| `cutoff-whales` | `4a8d3308` | 750,000 | 4.6 s |
+| `tail-stampede` | `4a8d3308` | 867,000 | 4.2 s |
+| `split-brain` | `f79cb015` | 615,000 | 8.9 s under censorship, and 30 s through a stall |
+| `blackout` | `f79cb015` | 771,000 | 41 s through a stall |
+
+We stopped a first run of `split-brain` after 230 of its 260 s, to free the machine. It was not judged.
 
 ## Not checked
 

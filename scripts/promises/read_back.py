@@ -51,10 +51,20 @@ class Nodes:
         has_all = [node for node, api in self.apis.items() if api.call("ListBlocks", fromHeight=1) and api.stream("Feed", signer.token(node), detail="DETAIL_KEYS")]
         note("archives", validators=has_all, repairing=self.repairing())
 
+    def whole_feed(self, signer: Signer) -> list[Line]:
+        """Only an archive may have it, and that may return a moment after the first receipt."""
+        pages: list[Line] = []
+
+        def is_read() -> bool:
+            pages[:] = next(filter(None, (api.stream("Feed", signer.token(node)) for node, api in self.apis.items())), [])
+            return bool(pages)
+
+        wait_for(is_read, 10)
+        return pages
+
     def read_feeds(self, signers: Iterable[Signer]) -> None:
         for signer in signers:
-            feeds = (api.stream("Feed", signer.token(node)) for node, api in self.apis.items())
-            pages: list[Line] = next(filter(None, feeds), [])
+            pages = self.whole_feed(signer)
             outcomes = [
                 line["fields"] | {"number": int(line["number"]), "height": int(line["height"]), "block_ms": int(line["timeMs"])}
                 for page in pages
