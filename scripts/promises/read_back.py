@@ -1,5 +1,6 @@
 """Reads the chain and members' histories back, once every node has been killed and started again."""
 import math
+import time
 from collections.abc import Iterable
 
 from api import Api
@@ -51,7 +52,7 @@ class Nodes:
         has_all = [node for node, api in self.apis.items() if api.call("ListBlocks", fromHeight=1) and api.stream("Feed", signer.token(node), detail="DETAIL_KEYS")]
         note("archives", validators=has_all, repairing=self.repairing())
 
-    def whole_feed(self, signer: Signer) -> list[Line]:
+    def whole_feed(self, signer: Signer, deadline: float) -> list[Line]:
         """Only an archive may have it, and that may return a moment after the first receipt."""
         pages: list[Line] = []
 
@@ -59,12 +60,13 @@ class Nodes:
             pages[:] = next(filter(None, (api.stream("Feed", signer.token(node)) for node, api in self.apis.items())), [])
             return bool(pages)
 
-        wait_for(is_read, 10)
+        wait_for(is_read, deadline - time.monotonic())
         return pages
 
     def read_feeds(self, signers: Iterable[Signer]) -> None:
+        deadline = time.monotonic() + 10
         for signer in signers:
-            pages = self.whole_feed(signer)
+            pages = self.whole_feed(signer, deadline)
             outcomes = [
                 line["fields"] | {"number": int(line["number"]), "height": int(line["height"]), "block_ms": int(line["timeMs"])}
                 for page in pages
