@@ -960,6 +960,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1406](bugs/bug-1406-waiting-transfers-hold-each-other-up.md) | waiting transfers hold each other up until the night ends | **open** |
 | [1410](bugs/bug-1410-a-buyers-draft-was-not-reserved.md) | a draft that the buyer wrote was not reserved | mended |
 | [1415](bugs/bug-1415-a-lock-was-alleged-as-a-free-delivery.md) | a lock was alleged without its agent and amount | mended |
+| [1297](bugs/bug-1297-a-void-is-rejected-for-good.md) | a void of a ref that the ledger may have forgotten is rejected again and again | **open** |
 | [1416](bugs/bug-1416-a-lock-within-one-account.md) | a lock within one account got a late and garbled rejection | mended |
 
 | What no design can mend | |

@@ -99,7 +99,9 @@ First we played nine cases on `e4417e40`, with seed 81001, on four cores that al
 **A standby runs a second behind.** It asks its twin for a block just before that has stored it, and then rests for 1 s. Its repairs wait meanwhile, so they get half of the time. We did not change that.
 
 **`flat-disk` had gone unexercised.** Checkpoints now count in seconds, so no relay pruned within the case `pruning`. It is now half as long again, with checkpoints twice as often. On `f79cb015`, with seed 81040 and in memory, it kept `flat-disk`, and waited 3.1 s at worst.
-But **it broke `feeds`.** The checker asked each node once, a second after it had restarted them all, and now only the archives had whole feeds. Started again from that data, each archive said "retry in 1s" for a moment, and then gave all 138,355 outcomes of the member that we asked for. The checker now asks for up to 10 s. We played only `quick` after that change, and nobody else has reviewed either.
+But **it broke `feeds`.** The checker asked each node once, a second after it had restarted them all, and now only the archives had whole feeds. Started again from that data, each archive said "retry in 1s" for a moment, and then gave all 138,355 outcomes of the member that we asked for. The checker now asks for up to 10 s. A second reader found the longer case as strict, and had all members share one deadline.
+
+Played again with seed 81030, `pruning` kept `feeds` and `flat-disk`, but **broke `accounts`, `coupons` and `statements`** from 401 s on. The story's issuer had sold all its bonds in the longer run: it expected a holding of -4,536, and the ledger rightly answered `short of securities`. We read the first failures of each check, and not all 133. The issuer now has twice as many bonds. Only `quick` has been played since, and nobody has reviewed that line.
 The script also ran seven cases at once, however few cores it was allowed.
 
 ## The five workloads

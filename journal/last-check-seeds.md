@@ -4,19 +4,24 @@ A model-run check, by one that had written none of the code. It had only idle ti
 
 ## Seeds
 
-**10,250 of the 20,000 ran.** A seed takes about 1.7 s of a core, so all would take over nine core-hours. They ran in groups of 50, from 310000000 up. Start the next check at 310100000.
+**Nine of the 20,000 failed, and none by a wrong answer.** A seed takes about 1.7 s of a core. They ran in groups, from 310000000 up, and the last row from 310100000. Start the next check at 310200000.
 
 | Build | Plain | `--short` | `--changes --rivals --grey --forgetful --cosigner-refs` | Both | Failed |
 |---|---|---|---|---|---|
 | `e4417e40` | 1,350 | 900 | 850 | 400 | 3 |
 | `4a8d3308`, as first frozen | 1,800 | 1,150 | 1,200 | 600 | 0 |
 | `f79cb015`, with the last fixes | 750 | 500 | 500 | 250 | 0 |
+| `cad1f5af` | 2,450 | 4,875 | 0 | 2,425 | 6, each in a group of 25 that it may have ended |
 
 | Seed | Flags | What it was |
 |---|---|---|
 | 310000878 | `--short` | [Bug 734](bugs/bug-734-rivals-cost-too-many-checks.md): a relay that had been paused went through 100 heights in half a second |
 | 310001598 | both | [Bug 733](bugs/bug-733-a-forgetful-relay-gives-no-receipt.md): an archive repaired four blocks a second |
 | 310002290 | `--short` | Bug 1360, in the naive ledger. The seed passes with the fix |
+| 310103577 | both | By its message, bug 733 |
+| 310105442 | `--short` | By its message, bug 734 |
+| 310107033, 310108934, 310109668 | `--short` | After 90 s a relay was still asking for a block that its history lacked. That looks like the slow repair of bug 733, but we did not trace them |
+| 310108798 | both | [Bug 1297](bugs/bug-1297-a-void-is-rejected-for-good.md), which is new and open |
 
 ## Mutants
 
@@ -64,3 +69,5 @@ No listed bug was shown to be mended, so no row was removed. We did not run the 
 | 228 | Its test still fails |
 | 300, 525 | Their tests need 20 GB and 20 minutes, and were not run |
 | 524, 712, 766, 1062, 1117 | No test. Each entry says why, and what shows it. No seed showed 1062 again |
+
+A second reader accepted the higher row weight in the tests of bugs 46, 298 and 299, and noted that no test guards what now passes at the old weight.

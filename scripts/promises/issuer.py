@@ -15,7 +15,7 @@ TOPICS = "accounts", "coupons", "statements", "sent-again"
 ISSUER, HOLDER = 900_001, 900_002
 BOND, CURRENCY = "XS2027000012", "CHF"
 TREASURY = f"{ISSUER}/treasury"
-SUPPLY, CASH = 10**6, 10**9
+SUPPLY, CASH = 2 * 10**6, 10**9
 # No holding is a multiple of this, so every payment is rounded.
 COUPON_CENTS, COUPON_PER = 2125, 997
 AGAIN_SECONDS = 0.5  # Between tries of a command that got no answer.

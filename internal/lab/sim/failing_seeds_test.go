@@ -32,6 +32,12 @@ func TestRivalBlocksCostNoMoreChecksThanTheBudget(t *testing.T) {
 	expectNothingBut(t, 734, "over its budget of signature checks", err)
 }
 
+func TestAVoidOfAForgottenRefIsAnswered(t *testing.T) {
+	t.Parallel()
+	_, err := Options{Liars: true, Schedules: true, Short: true, Changes: true, Rivals: true, Grey: true, Forgetful: true, CosignerRefs: true}.Run(310108798)
+	expectNothingBut(t, 1297, `VOID "L2" of member 1 has no answer`, err)
+}
+
 func TestAValidatorThatWasFrozenKeepsToItsBudget(t *testing.T) {
 	if openbug.Fails(t, 734, "over its budget of signature checks") {
 		return
