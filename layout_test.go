@@ -82,7 +82,7 @@ const layers = `
 	protocol/access protocol/chain/chaintest protocol/epoch protocol/sizing protocol/tradepage protocol/versions
 	protocol/chain protocol/equation protocol/history protocol/portfolio
 	protocol/bls protocol/curvelanes protocol/frugal protocol/merkle protocol/stake protocol/strictjson protocol/wire
-	protocol/hashqueue
+	protocol/hashqueue protocol/rule
 	machine/job machine/timer storage/durable storage/filelock keyfile
 	hugepages invariant release testkit testkit/bubble testkit/must testkit/openbug testkit/softhsm
 `
@@ -315,6 +315,15 @@ func TestTheOperatorsProgramWritesWholeFilesOnlyDurably(t *testing.T) {
 		}
 		if call := regexp.MustCompile(`\bos\.(WriteFile|Create|CreateTemp)\(`).FindString(source); call != "" {
 			t.Errorf("%s calls %s...), and not package durable", name, call)
+		}
+	}
+}
+
+func TestTheRulesOfLaterVersionsAreAskedForByName(t *testing.T) {
+	comparison := regexp.MustCompile(`(?i)\b\w*(protocol|version)(\(\))? *([<>]=?|[=!]=) *(genesis\.Version)?[5-9]\b`)
+	for name, source := range readAll(t, ".go") {
+		if found := comparison.FindString(source); found != "" && !strings.HasSuffix(name, "_test.go") {
+			t.Errorf("%s has %q: name the rule in internal/protocol/rule", name, found)
 		}
 	}
 }

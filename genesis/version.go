@@ -12,7 +12,8 @@ const (
 	OldestVersion = 2
 	Version3      = 3
 	Version4      = 4
-	NewestVersion = Version4
+	Version5      = 5
+	NewestVersion = Version5
 )
 
 // A Version is the protocol version in which a chain starts. Zero stands for NewestVersion. A file on disk that names

@@ -199,7 +199,7 @@ func TestTheEpochThatWasAmendedIsFoundThoughANumberWasSkipped(t *testing.T) {
 	startDevnet(t, dir, "--validators 4 --block-interval 500ms")
 	succeed := func(line string) string { return clitest.Self.Succeed(t, dir, line) }
 	const key = " --key members/1.key"
-	succeed("retract --ref R --serial " + serialIn(succeed("upgrade --ref G-11 --version 4 --height 1000000"+key)) + key)
+	succeed("retract --ref R --serial " + serialIn(succeed("upgrade --ref G-11 --version 5 --height 1000000"+key)) + key)
 	appoint := "set-operators --ref G-12 --threshold 2" + key + operatorIn(dir, 2) + operatorIn(dir, 3)
 	succeed(appoint)
 	succeed("governance --wait")

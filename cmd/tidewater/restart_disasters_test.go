@@ -321,7 +321,7 @@ func TestTheRecordedNetworkOfVersion3RestartsAndThenUpgrades(t *testing.T) {
 	slices.Reverse(d.homes)
 	d.finish(d.succeed("restart draft --wait 0s --receipt ../proofs"+files), "", d.homes...)
 	m.expect("2", "transfer --ref last --from 2/1 --to 3/1 --isin XS0000000017 --quantity 11", m.oldAnswer("last"))
-	d.succeed("upgrade --ref G-4 --version 4 --timeout 3m --key members/1.key")
+	d.succeed("upgrade --ref G-4 --version 5 --timeout 3m --key members/1.key")
 	d.succeed("governance --wait --timeout 3m")
 	m.checkWhatWasOpenInVersion3()
 }

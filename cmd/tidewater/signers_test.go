@@ -15,7 +15,7 @@ func TestACommandGetsItsFirstReceiptThoughTheOperatorsHaveChanged(t *testing.T) 
 	startDevnet(t, dir, "--validators 4 --block-interval 500ms")
 	succeed := func(line string) string { return clitest.Self.Succeed(t, dir, line) }
 	const key = " --key members/1.key"
-	const upgrade = "upgrade --ref G-11 --version 4 --height 1000000" + key
+	const upgrade = "upgrade --ref G-11 --version 5 --height 1000000" + key
 	retract := "retract --ref R --serial " + serialIn(succeed(upgrade)) + key
 	succeed("suspend --ref S --member 4 --draft S.draft" + key)
 	first := map[string]string{}

@@ -142,7 +142,7 @@ func newUpgradeCommand() *cobra.Command {
 		Long: "Ask for a protocol version, for parameters, or for both. They take effect at the height, or later once enough stake\n" +
 			"is ready: 96.7% for a new version, and otherwise 90%. What you leave out stays as it is now, so this asks the\n" +
 			"network even for a draft." + amendmentHelp,
-		Example: "  tidewater upgrade --key operator-a.key --ref G-1 --version 4 --height 1200000 --draft version-4.draft",
+		Example: "  tidewater upgrade --key operator-a.key --ref G-1 --version 5 --height 1200000 --draft version-5.draft",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return p.propose(command, governance.Upgrade(u.onTopOf))

@@ -37,12 +37,12 @@ func TestTheRecordedNetworkOfVersion2ReplaysUpgradesAndClosesItsRepo(t *testing.
 	m.expect("2", "pay --ref before --from 2/1 --to 3/1 --currency USD --amount 1", settledReceipt)
 
 	isAdvised := func() bool {
-		return strings.Contains(clitest.Self.Succeed(t, devnet, "status"), "upgrade --version 4")
+		return strings.Contains(clitest.Self.Succeed(t, devnet, "status"), "upgrade --version 5")
 	}
 	if !isAdvised() {
 		t.Error("the status doesn't ask for the upgrade")
 	}
-	clitest.Self.Succeed(t, devnet, "upgrade --ref G-12 --version 4 --timeout 3m --key members/1.key")
+	clitest.Self.Succeed(t, devnet, "upgrade --ref G-12 --version 5 --timeout 3m --key members/1.key")
 	waitFor(t, func() bool { return !isAdvised() }, func() string { return "the upgrade has not been made" })
 
 	// The genesis file of a machine that has no handovers says that a cosigner needs no ref.

@@ -115,7 +115,7 @@ func TestRevokingAKeyRetractsTheAmendmentsThatItApproved(t *testing.T) {
 	c.expect(instruction.Settled, c.upgrade())
 	c.expect(instruction.Settled, c.setStake(0, 99))
 	c.expect(instruction.Settled, keyChange(instruction.RevokeKey, 3))
-	if waiting := c.Membership().Governance().Waiting; len(waiting) != 1 || c.Membership().Succession().Next.Version != 4 {
+	if waiting := c.Membership().Governance().Waiting; len(waiting) != 1 || c.Membership().Succession().Next.Version != genesis.NewestVersion {
 		t.Fatalf("%d wait, and the proposed change is to version %d", len(waiting), c.Membership().Succession().Next.Version)
 	}
 	c.run(Block{Starts: c.Membership().Succession().Change.Number}, keyChange(instruction.RevokeKey, 1))

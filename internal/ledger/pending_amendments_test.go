@@ -119,7 +119,7 @@ func (c *council) setStake(validator stake.Index, amount uint64) instruction.Ins
 }
 
 func (c *council) upgrade() instruction.Instruction {
-	return c.approved(&epoch.Upgrade{Version: 5, Parameters: genesis.DefaultParameters()}, 0, 3)
+	return c.approved(&epoch.Upgrade{Version: genesis.NewestVersion + 1, Parameters: genesis.DefaultParameters()}, 0, 3)
 }
 
 func (c *council) rotateTo(validator int, key epoch.Newcomer) instruction.Instruction {
@@ -355,7 +355,7 @@ func TestAChangeThatIsNotReadyHoldsUpNoOther(t *testing.T) {
 	c.now += amendments.FullTurnIntervals * int64(genesis.DefaultParameters().BlockInterval)
 	c.idle(amendments.FullTurn - 1)
 	c.complete()
-	if now := c.Membership().Succession(); now.Epoch.Validators[1].KeySince == 0 || now.Epoch.Validators[0].Stake != 10 || now.Next.Version != 5 {
+	if now := c.Membership().Succession(); now.Epoch.Validators[1].KeySince == 0 || now.Epoch.Validators[0].Stake != 10 || now.Next.Version != genesis.NewestVersion+1 {
 		t.Errorf("%+v, then %+v", now.Epoch, now.Next)
 	}
 }
@@ -395,7 +395,7 @@ func TestAVersionDoesNotWaitForAQueueOfNewKeys(t *testing.T) {
 	c.expect(instruction.Settled, c.upgrade())
 	c.complete() // The keys whose change was proposed already.
 	c.complete()
-	if now := c.Membership().Succession().Epoch; now.Version != 5 || hasNewKeys(now.Validators[validators-1]) {
+	if now := c.Membership().Succession().Epoch; now.Version != genesis.NewestVersion+1 || hasNewKeys(now.Validators[validators-1]) {
 		t.Errorf("version %d is in force, and %d amendments wait", now.Version, len(c.Membership().Governance().Waiting))
 	}
 }
@@ -625,9 +625,9 @@ func TestRetractedKeysDoNotComeBackBelowASerialThatHasYetToCome(t *testing.T) {
 func TestAnUpgradeThatWasMadeWithoutKnowingOfAnotherCannotUndoIt(t *testing.T) {
 	c, changed := newCouncil(t, 4), genesis.DefaultParameters()
 	changed.Uplinks--
-	first, drafted := c.approved(&epoch.Upgrade{Version: 4, Parameters: changed}, 0, 3), c.upgrade()
+	first, drafted := c.approved(&epoch.Upgrade{Version: genesis.NewestVersion, Parameters: changed}, 0, 3), c.upgrade()
 	c.expect(instruction.Settled, first)
 	c.run(Block{Starts: c.Membership().Succession().Change.Number})
 	c.expect(instruction.AmendmentRefused, drafted)
-	c.expect(instruction.Settled, c.approved(&epoch.Upgrade{Version: 5, Parameters: changed}, 0, 3))
+	c.expect(instruction.Settled, c.approved(&epoch.Upgrade{Version: genesis.NewestVersion + 1, Parameters: changed}, 0, 3))
 }

@@ -7,7 +7,7 @@ import (
 )
 
 // Number is that of the newest entry in CHANGELOG.md.
-const Number = "0.3.0"
+const Number = "0.4.0"
 
 // Version returns the number and, if the build knows it, the commit: "0.3.0+3f2a9c1", or "0.3.0+3f2a9c1.modified".
 var Version = sync.OnceValue(func() string {

@@ -29,7 +29,7 @@ func TestATableWhoseApprovedRelaysHoldTooLittleIsRefusedWithTheFigures(t *testin
 		"hold 30 of 45, which is 66.67% of stake, and they need 31": stakes(10, 10, 10, 15),
 		"hold 22 of 42":  &epoch.SetRelays{Approved: []stake.Index{2, 3}},
 		"hold 30 of 49":  &epoch.SetStakes{Newcomers: []epoch.Newcomer{w.Newcomer("newcomer", 7)}},
-		"they need 31":   &epoch.Upgrade{Version: genesis.Version4, Parameters: stricter},
+		"they need 31":   &epoch.Upgrade{Version: genesis.NewestVersion, Parameters: stricter},
 		"no validator 4": &epoch.SetRelays{Approved: []stake.Index{0, 1, 2, 4}},
 		"named twice":    &epoch.SetRelays{Approved: []stake.Index{0, 1, 1, 2}},
 	} {

@@ -73,7 +73,7 @@ func (w world) everyKind() []*epoch.Amendment {
 		w.admit(func(n *epoch.Newcomer) {
 			n.Addresses = epoch.Addresses{Peer: "a:1", API: "a:2", Region: "east", Ledger: "a:3"}
 		}),
-		w.ordered(&epoch.Upgrade{Version: 5, Parameters: parameters, Height: 40}),
+		w.ordered(&epoch.Upgrade{Version: genesis.NewestVersion + 1, Parameters: parameters, Height: 40}),
 		w.Rotate(1, "second"),
 		w.convict(3, 0, 0),
 		w.Approve(&epoch.ReplaceOperatorKey{Member: 1, Key: keyOf(member(1, 1))}, member(1, 0)),
@@ -94,7 +94,7 @@ func TestEachKindOfAmendmentDoesWhatItSays(t *testing.T) {
 	for what, holds := range map[string]bool{
 		"stakes":    reflect.DeepEqual(amounts, []uint64{11, 10, 10, 0, 7}),
 		"address":   next.Validators[4].Addresses.API == "a:2",
-		"upgrade":   next.Version == 5 && next.Parameters.Uplinks == 5 && next.Upgrade && next.EarliestHeight == 40,
+		"upgrade":   next.Version == genesis.NewestVersion+1 && next.Parameters.Uplinks == 5 && next.Upgrade && next.EarliestHeight == 40,
 		"rotation":  rotated.VoteKey == w.Newcomer("second", 0).VoteKey && rotated.FormerKeys[0].Key == first.Validators[1].VoteKey,
 		"operators": len(next.Operators) == 1 && next.Operators[0].Member == 3 && next.Threshold == 1,
 		"the base":  bytes.Equal(before, first.Append(nil)),
@@ -132,8 +132,8 @@ func (w world) badTables() []badAmendment {
 		{"a stranger's stake", w.ordered(stakes(1, 1, 1, 0, 1)), epoch.ErrInvalid},
 		{"stake for a convict", w.ordered(stakes(1, 1, 1, 1)), epoch.ErrInvalid},
 		{"a version that falls", w.ordered(&epoch.Upgrade{Parameters: w.Parameters}), epoch.ErrInvalid},
-		{"parameters out of range", w.ordered(&epoch.Upgrade{Version: 4}), epoch.ErrInvalid},
-		{"too few batches in a block", w.ordered(&epoch.Upgrade{Version: 4, Parameters: cramped}), epoch.ErrInvalid},
+		{"parameters out of range", w.ordered(&epoch.Upgrade{Version: genesis.NewestVersion}), epoch.ErrInvalid},
+		{"too few batches in a block", w.ordered(&epoch.Upgrade{Version: genesis.NewestVersion, Parameters: cramped}), epoch.ErrInvalid},
 		{"no operators", w.ordered(&epoch.SetOperators{Threshold: 1}), epoch.ErrInvalid},
 		{"operators that share a key", w.Approve(&epoch.ReplaceOperatorKey{Member: 0, Key: keyOf(member(2, 0))}, member(0, 0)), epoch.ErrKeyUsed},
 	}
@@ -175,7 +175,7 @@ func TestABadAmendmentGetsItsErrorAndChangesNothing(t *testing.T) {
 	w := newWorld(t)
 	overtaken := w.ordered(stakes(1))
 	done := []*epoch.Amendment{
-		w.ordered(stakes(12)), w.Rotate(0, "second"), w.convict(3, 0, 0), w.ordered(&epoch.Upgrade{Version: 4, Parameters: w.Parameters}),
+		w.ordered(stakes(12)), w.Rotate(0, "second"), w.convict(3, 0, 0), w.ordered(&epoch.Upgrade{Version: genesis.NewestVersion, Parameters: w.Parameters}),
 		w.Approve(&epoch.ReplaceOperatorKey{Member: 1, Key: keyOf(member(1, 1))}, member(1, 0)),
 	}
 	w.Change(2, done...)
@@ -195,11 +195,11 @@ func TestABadAmendmentGetsItsErrorAndChangesNothing(t *testing.T) {
 
 func TestAnUpgradeStaysGoodWhileStakesChange(t *testing.T) {
 	w := newWorld(t)
-	upgrade := w.ordered(&epoch.Upgrade{Version: 5, Parameters: w.Parameters})
+	upgrade := w.ordered(&epoch.Upgrade{Version: genesis.NewestVersion + 1, Parameters: w.Parameters})
 	w.Change(2, w.ordered(stakes(1)))
 	w.Change(6, upgrade)
 	w.Change(10, w.ordered(stakes(2)))
-	if w.History.Latest().Upgrade || w.History.Current().Version != 5 {
+	if w.History.Latest().Upgrade || w.History.Current().Version != genesis.NewestVersion+1 {
 		t.Errorf("the epoch after an upgrade is %+v", w.History.Latest())
 	}
 }

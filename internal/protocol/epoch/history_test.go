@@ -167,7 +167,7 @@ func TestOldEpochsAreMadeAgainWhenTheyAreNeeded(t *testing.T) {
 
 func TestAChangeStartsOnlyWithAFreshReadyCertificate(t *testing.T) {
 	w := newWorld(t, func(file *genesis.File) { file.Validators[3].Stake = 4 })
-	change := w.Propose(w.ordered(&epoch.Upgrade{Version: 5, Parameters: w.Parameters, Height: 23}))
+	change := w.Propose(w.ordered(&epoch.Upgrade{Version: genesis.NewestVersion + 1, Parameters: w.Parameters, Height: 23}))
 	start := func(height, readyAt uint64, signers ...stake.Index) *chain.Block {
 		block := &chain.Block{Header: w.Header(0, height)}
 		block.Next, block.Results.Change = chain.Jointly(1), change.Hash()

@@ -22,7 +22,7 @@ type Set map[uint32]Rules
 
 // Released returns the protocol versions that this source code supports.
 func Released() Set {
-	return Set{genesis.OldestVersion: {}, genesis.Version3: {}, genesis.Version4: {}}
+	return Set{genesis.OldestVersion: {}, genesis.Version3: {}, genesis.Version4: {}, genesis.Version5: {}}
 }
 
 // Supports reports whether a version is in the set.

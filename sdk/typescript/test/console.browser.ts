@@ -110,7 +110,7 @@ test("the console", { timeout: 600_000 }, async (t) => {
 
   await step("goes on to its proposer", async () => {
     await page.click("#page .facts a");
-    await shows(page, "#page .facts", /Rolerelay.*present.*supports protocol version 4/);
+    await shows(page, "#page .facts", /Rolerelay.*present.*supports protocol version 5/);
     await shows(page, "#page .names a", new RegExp(`^${settledIn.height}$`));
   });
 

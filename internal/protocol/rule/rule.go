@@ -1,0 +1,19 @@
+// Package rule names each rule that a protocol version from 5 on has brought in. Code asks whether a rule holds, and
+// never compares a version with a number. A released version's results may not change, so a new rule goes in the newest.
+package rule
+
+// A Rule is the first protocol version in which it holds.
+type Rule uint32
+
+// HoldsIn reports whether a version has the rule.
+func (r Rule) HoldsIn(version uint32) bool { return version >= uint32(r) }
+
+// Version 5: votes.
+
+// Version 5: signatures, refs and rights.
+
+// Version 5: settlement.
+
+// Version 5: locks and the register.
+
+// Version 5: governance and restarts.
