@@ -104,12 +104,3 @@ func ReadProgress(r *wire.Reader) Progress {
 	}
 	return p
 }
-
-// Moved returns what a leaf of this instruction moved. Each side of a matched trade has its own leaf, and both report
-// the same movement, so don't add them up.
-func (in *Instruction) Moved(outcome Outcome, progress Progress) Movement {
-	if outcome == Settled && !progress.SaysMoreThanClock() && !in.Kind.IsPayout() {
-		return Movement{in.Quantity, in.Amount}
-	}
-	return progress.Moved
-}

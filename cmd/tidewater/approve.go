@@ -75,6 +75,9 @@ func (a *approving) approve(command *cobra.Command, ref string) error {
 	if err := a.showNamed(command, signer, &step.Instruction); err != nil {
 		return err
 	}
+	if step.Instruction.Kind.IsPayout() && a.step == "" {
+		a.showRate(command, &step.Instruction)
+	}
 	if err := a.confirm(command, &step.Instruction); err != nil {
 		return fmt.Errorf("nothing was signed: %w", err)
 	}
@@ -179,7 +182,10 @@ func (a *approving) confirm(command *cobra.Command, in *instruction.Instruction)
 
 // showNamed prints the trades of which an instruction's own terms say only the ref.
 func (a *approving) showNamed(command *cobra.Command, signer instruction.Signer, in *instruction.Instruction) error {
-	if verb, isRequest := map[instruction.Kind]string{instruction.Release: "releases", instruction.Cancel: "cancels", instruction.Hold: "holds"}[in.Kind]; isRequest {
+	if verb := in.Kind.Effect().Does; verb != "" {
+		if in.Kind == instruction.Unlock && in.Secret == nil {
+			command.PrintErrln("It delivers the bonds unpaid: the buyer gets them whether or not it has paid.")
+		}
 		sender, ref := in.TargetName()
 		return a.showTrade(command, signer, verb, sender, ref)
 	}

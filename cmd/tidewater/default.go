@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/cli"
 	"github.com/tidewater-clearing/tidewater/internal/desk/aliases"
+	"github.com/tidewater-clearing/tidewater/internal/desk/statement"
 )
 
 const supervisorsHelp = `
@@ -71,7 +72,7 @@ func newFrozenCommand() *cobra.Command {
 					if f.ISIN == "" {
 						object = map[string]string{"member": fmt.Sprint(f.Account.Member), "account": d.names.ShowAccount(f.Account)}
 					}
-					rows, objects = append(rows, []string{object["member"], object["account"], object["isin"]}), append(objects, object)
+					rows, objects = append(rows, []string{object["member"], statement.Harmless(object["account"]), object["isin"]}), append(objects, object)
 				}
 				if d.json {
 					return cli.PrintJSON(command.OutOrStdout(), map[string]any{"frozen": objects})
@@ -191,7 +192,8 @@ func (l *takeOverList) write(output io.Writer, positions []client.Position) erro
 		if instruction.IsCurrency(p.Asset) {
 			legs = []string{"", "", legs[0], legs[1]}
 		}
-		rows = append(rows, append([]string{fmt.Sprintf("%s%08d", l.refs, len(rows)), instruction.TakeOver.String(), to, from, p.Account, to, name}, legs...))
+		rows = append(rows, append([]string{fmt.Sprintf("%s%08d", l.refs, len(rows)), instruction.TakeOver.String(), to,
+			from, statement.Harmless(p.Account), to, statement.Harmless(name)}, legs...))
 	}
 	if len(rows) == 1 && hasAliases {
 		return fmt.Errorf("--accounts: none that fits holds anything. Others have aliases, which only %s/A.* or the alias itself fits", from)

@@ -146,10 +146,15 @@ func (d *delivery) showFirstUse(command *cobra.Command, used *client.RefUsedErro
 	}
 	fields := []receipt.Field{{Name: "status", Value: "final"}, {Name: "outcome", Value: outcome}, {Name: "ref", Value: ref},
 		{Name: "differs_in", Value: strings.Join(used.Fields, " ")}}
-	for _, field := range d.names.Receipt(used.First).Fields() {
-		fields = append(fields, receipt.Field{Name: "first_" + field.Name, Value: field.Value})
+	return errors.Join(printFields(command.OutOrStdout(), append(fields, asFirstUse(d.names.Receipt(used.First))...)), unsaved)
+}
+
+func asFirstUse(r *receipt.Receipt) []receipt.Field {
+	fields := fieldsOf(r)
+	for i := range fields {
+		fields[i].Name = firstUsePrefix + fields[i].Name
 	}
-	return errors.Join(printFields(command.OutOrStdout(), fields), unsaved)
+	return fields
 }
 
 // follow shows the steps of an open instruction, from a first one, and returns its ending.

@@ -1,11 +1,13 @@
 package main
 
 import (
+	"context"
 	"slices"
 	"strconv"
 
 	"github.com/spf13/cobra"
 
+	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/cli"
 	"github.com/tidewater-clearing/tidewater/internal/desk/drafts"
@@ -18,6 +20,8 @@ const payoutHelp = `
 Each account gets --amount for every --per of the bond that it holds at the end of the record date, rounded
 down. Without a record date that is now. The whole sum leaves your account first, or else nobody is paid, and
 what rounding leaves over comes back. Each holder finds a receipt of its own in its statement.
+
+--per is a quantity like any other. For a bond with 2 face decimals, a face amount of 1,000 is --per 100000.
 
 With a payment date it waits for cash if you are short. Until the step "paying" you can still cancel it.`
 
@@ -55,10 +59,16 @@ func newPayoutCommand(in *instruction.Instruction, help cobra.Command) *cobra.Co
 	s := &submission{schedule: map[string]string{}}
 	help.Long += payoutHelp
 	command := s.command(in, help)
+	s.consult = func(in *instruction.Instruction, _ instruction.Signer) error {
+		if !s.signOnly {
+			s.showRate(command, in)
+		}
+		return nil
+	}
 	requireFrom(command, in, "your account, which pays")
 	command.Flags().StringVar(&in.ISIN, "isin", "", "the bond's `ISIN`")
 	requireCash(command, in)
-	command.Flags().Uint64Var(&in.Quantity, "per", 0, "the face amount for which --amount is paid")
+	command.Flags().Uint64Var(&in.Quantity, "per", 0, "the quantity for which --amount is paid, "+inBondsUnits)
 	cli.Require(command, "isin", "per")
 	s.addText(command, "record-date", drafts.RecordDate, "the `DATE` at whose end the holders are counted, which must not be over")
 	s.addText(command, "payment-date", drafts.SettlementDate, "the `DATE` on which they are paid (default: once they are counted)")
@@ -66,4 +76,18 @@ func newPayoutCommand(in *instruction.Instruction, help cobra.Command) *cobra.Co
 	s.addSwitch(command, "wait-if-short", "wait", "wait for cash that is lacking; a payment date and --give-up imply it")
 	s.addFlags(command)
 	return command
+}
+
+// showRate gives a payout's rate by face amount, if its bond has decimals. It doesn't keep a repeat or an offline draft waiting.
+func (d *desk) showRate(command *cobra.Command, in *instruction.Instruction) {
+	_ = d.ifOnline(command, func(ctx context.Context, c *client.Client) error {
+		ctx, cancel := context.WithTimeout(client.AllowStale(ctx), onlinePatience)
+		defer cancel()
+		found, err := c.Assets(ctx, in.ISIN)
+		if err == nil && len(found) > 0 && found[0].Terms != nil && found[0].Terms.FaceDecimals > 0 {
+			command.PrintErrf("The bond has face decimals, so this pays %s %s for each %s of face amount.\n",
+				in.Currency, instruction.FormatAmount(in.Currency, in.Amount), instruction.FormatDecimal(in.Quantity, int(found[0].Terms.FaceDecimals)))
+		}
+		return err
+	})
 }

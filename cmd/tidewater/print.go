@@ -36,17 +36,38 @@ func (e printableError) Unwrap() error { return e.error }
 func printFields(output io.Writer, fields []receipt.Field) error {
 	buffered := bufio.NewWriter(output) // The table writes each cell by itself.
 	table := tabwriter.NewWriter(buffered, 0, 0, 2, ' ', 0)
-	currency := cmp.Or(asObject(fields)["currency"], asObject(fields)["asset"])
+	values := asObject(fields)
 	for _, field := range fields {
-		if units, err := strconv.ParseUint(field.Value, 10, 64); err == nil && strings.HasSuffix(field.Name, "amount") {
+		name := strings.TrimPrefix(field.Name, firstUsePrefix)
+		if units, err := strconv.ParseUint(field.Value, 10, 64); err == nil && strings.HasSuffix(name, "amount") {
+			currency, err := currencyOf(field.Name, values)
+			if err != nil {
+				return err
+			}
 			field.Value = instruction.FormatAmount(currency, units)
 		}
-		if field.Name == "limits" {
+		if name == "limits" {
 			field.Value = limitsInDecimals(field.Value)
 		}
 		fmt.Fprintf(table, "%s\t%s\n", field.Name, printable(field.Value))
 	}
 	return errors.Join(table.Flush(), buffered.Flush())
+}
+
+// firstUsePrefix sets apart the fields of another instruction that has used a ref.
+const firstUsePrefix = "first_"
+
+// currencyOf returns that of the field with the longest prefix that an amount's name has: outside_currency for outside_amount,
+// and currency for moved_amount. Without one the figure could only be shown wrongly.
+func currencyOf(amount string, values map[string]string) (string, error) {
+	for words := strings.SplitAfter(amount, "_"); len(words) > 0; {
+		words = words[:len(words)-1]
+		prefix := strings.Join(words, "")
+		if currency := cmp.Or(values[prefix+"currency"], values[prefix+"asset"]); currency != "" {
+			return currency, nil
+		}
+	}
+	return "", fmt.Errorf("%s: has no currency", amount)
 }
 
 func printReceipt(output io.Writer, r *receipt.Receipt, asJSON bool) error {

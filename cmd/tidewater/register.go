@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 	"text/tabwriter"
@@ -28,7 +29,8 @@ func newRegisterCommand() *cobra.Command {
 
 The ledger refuses to issue or trade less than the minimum, or what is not a multiple. You can mend the terms
 until the bond is issued. A bond that was issued without terms can be given them once. For a minimum, or
-for other face decimals, the operators must first assign it to you again.`,
+for other face decimals, the operators must first assign it to you again. A registration replaces all the terms,
+so it is refused if it leaves out one that the bond has.`,
 		Example: "  tidewater register --key issuer.key --ref B-1 --isin US0378331005 --currency USD --maturity 2032-03-15 --minimum 2000 --multiple 1000",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -37,8 +39,10 @@ for other face decimals, the operators must first assign it to you again.`,
 				terms.Multiple = cmp.Or(terms.Multiple, 1)
 				terms.Minimum, in.BondTerms = cmp.Or(terms.Minimum, terms.Multiple), &terms
 			}
-			if isin != "" && !command.Flags().Changed("face-decimals") && !s.signOnly {
-				s.consult = checkUnitStays
+			if leftOut := slices.DeleteFunc(slices.Clone(bondTermFlags), command.Flags().Changed); isin != "" && len(leftOut) > 0 {
+				s.consult = func(in *instruction.Instruction, signer instruction.Signer) error {
+					return s.checkTermsStay(command, in, signer, leftOut)
+				}
 			}
 			return s.run(command, in)
 		},
@@ -46,28 +50,57 @@ for other face decimals, the operators must first assign it to you again.`,
 	flags := command.Flags()
 	flags.StringVar(&isin, "isin", "", "the bond's `ISIN`")
 	flags.StringVar(&terms.Currency, "currency", "", "the three-letter `CODE` of the currency, or of the bond's")
-	flags.Func("maturity", "the `DATE` on which the bond matures (default: never)", func(text string) error { return terms.Maturity.UnmarshalText([]byte(text)) })
-	flags.Uint64Var(&terms.Minimum, "minimum", 0, "the least quantity that can be traded (default: the multiple)")
-	flags.Uint64Var(&terms.Multiple, "multiple", 0, "what every quantity must be a multiple of (default 1)")
+	flags.Func("maturity", "the `DATE` on which the bond matures, or never (default: never)", func(text string) error {
+		if terms.Maturity = 0; text == "never" {
+			return nil
+		}
+		return terms.Maturity.UnmarshalText([]byte(text))
+	})
+	flags.Uint64Var(&terms.Minimum, "minimum", 0, "the least quantity that can be traded, in the bond's units (default: the multiple)")
+	flags.Uint64Var(&terms.Multiple, "multiple", 0, "what every quantity must be a multiple of, in the bond's units (default 1)")
 	flags.Uint8Var(&terms.FaceDecimals, "face-decimals", 0, "2 if every quantity of it, even the minimum, is in hundredths of face amount; only the operators can let you change this")
 	cli.Require(command, "currency")
 	s.addFlags(command)
 	return command
 }
 
-// checkUnitStays keeps a registration that says nothing of a bond's unit from taking its decimals away. After an assignment
-// the ledger would allow that, and gateways would then move a hundredth of each face amount.
-func checkUnitStays(ctx context.Context, c *client.Client, in *instruction.Instruction, signer instruction.Signer) error {
-	switch found, err := c.Assets(ctx, in.Asset); {
-	case err == nil && (len(found) == 0 || found[0].Terms == nil || found[0].Terms.FaceDecimals == 0):
-		return nil
-	case hasReceipt(ctx, c, signer, in.Ref): // A repeat changes nothing.
-		return nil
-	case err != nil:
-		return fmt.Errorf("without --face-decimals, the register must say whether the bond has any: %w", err)
-	default:
-		return fmt.Errorf("--face-decimals: the register has %d for this bond, so give that, or the new number", found[0].Terms.FaceDecimals)
+var bondTermFlags = []string{"maturity", "minimum", "multiple", "face-decimals"}
+
+// checkTermsStay keeps a registration from putting a default in place of a term that it leaves out. It replaces all of a
+// bond's terms, and fixes them again: a bond that lost its decimals would have gateways move a hundredth of each face amount.
+func (s *submission) checkTermsStay(command *cobra.Command, in *instruction.Instruction, signer instruction.Signer, leftOut []string) error {
+	var lost []string
+	run := s.desk.run
+	if s.signOnly || s.draft != "" {
+		run = s.ifOnline
 	}
+	err := run(command, func(ctx context.Context, c *client.Client) error {
+		found, err := c.Assets(ctx, in.Asset)
+		if err == nil && len(found) > 0 && found[0].Terms != nil {
+			lost = termsLost(found[0].Terms, in.BondTerms, leftOut)
+		}
+		if (err != nil || lost != nil) && hasReceipt(ctx, c, signer, in.Ref) { // A repeat changes nothing.
+			lost, err = nil, nil
+		}
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("without --%s, the register must say which terms the bond has: %w", strings.Join(leftOut, " and --"), err)
+	} else if lost != nil {
+		return fmt.Errorf("%s for this bond, so give that, or the new value: a registration replaces all terms", strings.Join(lost, ", and "))
+	}
+	return nil
+}
+
+func termsLost(registered, given *instruction.BondTerms, leftOut []string) (lost []string) {
+	before, after := asObject(receipt.DescribeBondTerms(registered)), asObject(receipt.DescribeBondTerms(given))
+	for _, flag := range leftOut {
+		name := strings.ReplaceAll(flag, "-", "_")
+		if wasDefault := name == "minimum" && registered.Minimum == 1; before[name] != after[name] && !wasDefault {
+			lost = append(lost, fmt.Sprintf("--%s: the register has %s", flag, before[name]))
+		}
+	}
+	return lost
 }
 
 func hasReceipt(ctx context.Context, c *client.Client, signer instruction.Signer, ref string) bool {

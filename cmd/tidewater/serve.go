@@ -74,6 +74,7 @@ killed at any moment: send the same request again, and nothing settles twice.`,
 	flags.StringVar(&tlsKey, "tls-key", "", "that certificate's key `FILE`")
 	flags.DurationVar(&s.life, "expires-in", client.DefaultLife, "instructions that reach no block by then are expired, and those without dates or waiting lapse then")
 	flags.StringVar(&s.agentURL, "agent-url", "", agentURLUsage)
+	flags.BoolVar(&s.exactRefs, "exact-refs", false, "take any refs: you vouch that your programs never spell one in two ways")
 	s.addDispatchKey(command)
 	s.addFlags(command)
 	flags.MarkHidden("json")
@@ -85,10 +86,11 @@ killed at any moment: send the same request again, and nothing settles twice.`,
 // A deskService answers each call with the code of the command that does the same.
 type deskService struct {
 	desk
-	life     time.Duration
-	agentURL string
-	signers  []instruction.Signer
-	client   *client.Client
+	life      time.Duration
+	agentURL  string
+	exactRefs bool
+	signers   []instruction.Signer
+	client    *client.Client
 }
 
 func (s *deskService) calls() []service.Call {
@@ -120,6 +122,9 @@ func withStatus(err error) error {
 	return err
 }
 
+const adviceOnServedRefs = `Don't change these refs: under any other, an instruction that was sent before is paid again.
+Start the service with --exact-refs, and send the very same request. New refs need no flag if they are like T-1001`
+
 func (s *deskService) submit(x *service.Exchange) error {
 	given, err := x.Instructions()
 	if err != nil {
@@ -136,6 +141,9 @@ func (s *deskService) submit(x *service.Exchange) error {
 		return fmt.Errorf("nothing was sent: %w", err)
 	} else if err != nil {
 		return service.Invalid(fmt.Errorf("nothing was sent, since the list has faults:\n%w", err))
+	}
+	if err := bulk.CheckRefs(lines); err != nil && !s.exactRefs {
+		return service.Invalid(fmt.Errorf("nothing was sent this time, since refs could come again in another spelling, as 42 for 0042:\n%w\n%s", err, adviceOnServedRefs))
 	}
 	f := fileSubmission{desk: s.desk, signer: s.signers[0], agentURL: s.agentURL, options: bulk.Options{Life: s.life, Progress: func(int) {}}}
 	if err := f.askAgent(ctx, lines); errors.Is(err, errNoHashes) {
@@ -185,7 +193,7 @@ func (s *deskService) events(ctx context.Context, x *service.Exchange) (err erro
 	defer silence.Stop()
 	var failure error
 	err = export.Events(ctx, s.client, s.signers[0], func(e statement.Event) {
-		fields := asObject(e.Fields())
+		fields := asObject(fieldsOf(e.Receipt))
 		for _, name := range []string{"chain_id", "block_hash", "iteration"} { // These are of use only beside the proof.
 			delete(fields, name)
 		}

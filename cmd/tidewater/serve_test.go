@@ -18,9 +18,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/cli/clitest"
 	"github.com/tidewater-clearing/tidewater/internal/desk/service"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api/apitest"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
@@ -67,7 +69,7 @@ func jsonTransfer(ref string, more string) string {
 
 func TestTheServiceSendsOnceAndStreamsFromAnyCursor(t *testing.T) {
 	_, expect := openDesk(t)
-	c := startService(t, ".", "--key 1.key")
+	c := startService(t, ".", "--key 1.key --exact-refs")
 	pay := `{"ref":"0042","kind":"PAY","from_member":1,"from_account":"0","to_member":2,"to_account":"0","currency":"USD","amount":150,"hold":true}`
 	body := "[" + jsonTransfer("A", `,"quantity":5`) + "," + jsonTransfer("B", `,"quantity":"9999999999"`) + "," + pay + "]"
 	for range 2 {
@@ -235,4 +237,25 @@ func TestAPythonProgramBooksEachOnceThoughItAndTheServiceAreKilled(t *testing.T)
 		t.Errorf("%v: %s; the books have %s", err, output, books())
 	}
 	expect("positions --key 1.key", fmt.Sprint(apitest.Holding-count), "")
+}
+
+func TestThePythonProgramBooksOpenTradesAndReportsARefThatIsUsed(t *testing.T) {
+	if exec.Command("python3", "-c", "import sqlite3").Run() != nil {
+		t.Skip("there is no Python with SQLite")
+	}
+	program := must.Get(filepath.Abs("../../examples/python/back_office.py"))
+	_, expect := openDesk(t, func(file *genesis.File) { file.Settlement.DvPCutOff = 23*60 + 59 })
+	lock := fmt.Sprintf(" --ref LOCK --from 1/0 --to 3/0 --currency EUR --amount 9 --common-ref DEAL --agent 2 --no-wait --deliver-hash %v --return-hash %v%s8",
+		ledgertest.Secrets[0].Hash(), ledgertest.Secrets[1].Hash(), bonds)
+	expect("deliver --key 1.key"+lock, "unmatched", "")
+	expect("receive --key 3.key"+lock, "", "")
+	expect("sweep --key 1.key --ref W --from 1/0 --currency USD --keep 0 --no-wait", "standing", "")
+	c := startService(t, ".", "--key 1.key")
+	for quantity, wanted := range []string{"('unmatched', 1)", "T-1: ref already used"} {
+		clitest.WriteText(t, ".", "day.jsonl", jsonTransfer("T-1", fmt.Sprint(`,"quantity":`, quantity+1)))
+		output, err := exec.CommandContext(t.Context(), "python3", program, c.url, "secret", "day.jsonl", "books.db").CombinedOutput()
+		if (err == nil) != (quantity == 0) || !strings.Contains(string(output), wanted) {
+			t.Errorf("%v: %s", err, output)
+		}
+	}
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/text/unicode/norm"
 
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -21,12 +22,13 @@ const refUsage = "your own name for the instruction, of up to 35 characters; eac
 // submission is the flags of every command that builds an instruction from its command line.
 type submission struct {
 	delivery
-	keys     []string
-	ref      string
-	life     time.Duration
-	draft    string
-	signOnly bool
-	cosigner cosignerRef
+	keys      []string
+	ref       string
+	life      time.Duration
+	draft     string
+	signOnly  bool
+	exactRefs bool
+	cosigner  cosignerRef
 	// makesUpRef says that --ref may be left out. Each run is then a new instruction, so that is only for what can neither
 	// move anything nor loosen anything: a repeated release would lift a later hold.
 	makesUpRef bool
@@ -37,7 +39,7 @@ type submission struct {
 	// complete, unless it is nil, fills in the terms that follow from others.
 	complete func(*instruction.Instruction)
 	// consult, unless it is nil, finds the faults that only the network can show.
-	consult func(context.Context, *client.Client, *instruction.Instruction, instruction.Signer) error
+	consult func(*instruction.Instruction, instruction.Signer) error
 }
 
 // command returns a command that submits the given instruction, once its flags have filled it in.
@@ -56,6 +58,7 @@ func (s *submission) addFlags(command *cobra.Command) {
 	s.cosigner.flag = "--cosigner-ref"
 	flags.StringVar(&s.cosigner.ref, "cosigner-ref", "", "with --draft or --sign-only, the new `REF` of its own under which each member but the sender signs here")
 	flags.BoolVar(&s.signOnly, "sign-only", false, "send nothing, but print the body of a Submit request for curl, to send with the header Tidewater-Sent-At")
+	flags.BoolVar(&s.exactRefs, "exact-refs", false, "take a ref that has another spelling in Unicode")
 	s.addNoWait(command)
 	s.delivery.addFlags(command)
 	cli.Require(command, "key")
@@ -90,7 +93,7 @@ func (s *submission) run(command *cobra.Command, in instruction.Instruction) err
 		return err
 	}
 	if s.consult != nil {
-		if err := s.desk.run(command, func(ctx context.Context, c *client.Client) error { return s.consult(ctx, c, &in, signers[0]) }); err != nil {
+		if err := s.consult(&in, signers[0]); err != nil {
 			return fmt.Errorf("nothing was sent: %w", err)
 		}
 	}
@@ -125,6 +128,10 @@ func (s *submission) run(command *cobra.Command, in instruction.Instruction) err
 
 // check finds an instruction's faults, and missing signers, before any node is called.
 func (s *submission) check(in instruction.Instruction, signers []instruction.Signer) error {
+	if !s.exactRefs && !norm.NFC.IsNormalString(in.Ref) {
+		return fmt.Errorf("--ref: %+q is also spelt %+q, which is another ref, and would be paid again. Give the spelling that was sent before: this one takes --exact-refs",
+			in.Ref, norm.NFC.String(in.Ref))
+	}
 	if s.makesUpRef {
 		in.Ref = cmp.Or(in.Ref, "~")
 	}
@@ -194,11 +201,12 @@ func (s *submission) reserve(command *cobra.Command, in *instruction.Instruction
 	}
 }
 
+const onlinePatience = 5 * time.Second
+
 // ifOnline is like run, but soon gives up if no node is in reach.
 func (d *desk) ifOnline(command *cobra.Command, act func(context.Context, *client.Client) error) error {
-	const patience = 5 * time.Second
 	return d.run(command, func(ctx context.Context, c *client.Client) error {
-		connecting, cancel := context.WithTimeout(ctx, patience)
+		connecting, cancel := context.WithTimeout(ctx, onlinePatience)
 		defer cancel()
 		if err := c.Ready(connecting); err != nil {
 			return err

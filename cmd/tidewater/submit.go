@@ -323,7 +323,7 @@ func (t *tally) noteReceipt(line *lineOutcome, r *receipt.Receipt) {
 	case !r.Outcome.Ended():
 		line.Outcome, line.Step = "open", line.Outcome
 		t.Open++
-	case mayHaveSwept(r):
+	case r.Instruction.MayHaveSwept(r.Outcome):
 		t.Partly, t.sweeps = t.Partly+1, t.sweeps+1
 	case line.part != "":
 		t.Partly++

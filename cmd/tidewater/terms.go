@@ -23,9 +23,11 @@ func requireTo(command *cobra.Command, in *instruction.Instruction, usage string
 	cli.Require(command, "to")
 }
 
+const inBondsUnits = "in the bond's units: whole face amount, but hundredths if it has 2 face decimals"
+
 func addSecurities(command *cobra.Command, in *instruction.Instruction) {
 	command.Flags().StringVar(&in.ISIN, "isin", "", "the bond's `ISIN`")
-	command.Flags().Uint64Var(&in.Quantity, "quantity", 0, "how much of it, in whole units of face amount")
+	command.Flags().Uint64Var(&in.Quantity, "quantity", 0, "how much of it, "+inBondsUnits)
 }
 
 func requireSecurities(command *cobra.Command, in *instruction.Instruction) {

@@ -179,7 +179,9 @@ func describeTrade(t *client.OpenTrade, miss *nearmiss.Miss, calendar genesis.Ca
 	if miss != nil {
 		standing = append(standing, receipt.Field{Name: "nearest", Value: miss.Ref}, receipt.Field{Name: "differs", Value: miss.Terms()})
 	}
-	return asObject(slices.Concat(standing, receipt.Describe(&leg.Instruction), receipt.DescribeProgress(leg.Progress)))
+	row := asObject(slices.Concat(standing, receipt.Describe(&leg.Instruction), receipt.DescribeProgress(leg.Progress)))
+	row["sender"] = fmt.Sprint(t.Instruction.Sender())
+	return row
 }
 
 // rowsAligned is how many rows are held back to align their columns.
@@ -227,9 +229,9 @@ func writeTrade(table io.Writer, calendar genesis.Calendar, member uint64, t cli
 	}
 	if in.Lock != nil {
 		in.Currency, amount = in.Lock.Currency, instruction.FormatAmount(in.Lock.Currency, in.Lock.Amount)+" outside"
-	} else if in.Kind.IsPayout() {
+	} else if figures := in.Kind.Effect().Figures; figures == instruction.AsRate {
 		quantity, amount = "", amount+" per "+quantity
-	} else if in.Kind == instruction.Sweep {
+	} else if figures == instruction.AsKept {
 		amount = "all but " + instruction.FormatAmount(in.Currency, in.Amount)
 	}
 	fmt.Fprintf(table, "%s\t%s\t%v\t%v\t%s\t%s\t%s\t%s\t%s\n", awaited(calendar, member, t), printable(in.Ref),

@@ -74,7 +74,7 @@ func (j judge) void(ctx context.Context, r *receipt.Receipt) error {
 }
 
 func mayHaveMoved(r *receipt.Receipt) bool {
-	return r.Outcome == instruction.Settled || r.Progress.Closing || r.Progress.Total != (instruction.Movement{}) || mayHaveSwept(r)
+	return r.Outcome == instruction.Settled || r.Progress.Closing || r.Progress.Total != (instruction.Movement{}) || r.Instruction.MayHaveSwept(r.Outcome)
 }
 
 // checkNotCosigned fails if the member may mean another's open trade by a ref. Each member has its own refs.

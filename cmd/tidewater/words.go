@@ -2,37 +2,30 @@ package main
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
-// A receipt says "settled" of anything that has been done, and programs rely on that. A desk says it only of what moves assets.
-var meanings = map[instruction.Kind]string{
-	instruction.Cancel:       "is cancelled",
-	instruction.Hold:         "has been put on hold",
-	instruction.Release:      "has been released",
-	instruction.Modify:       "has been changed",
-	instruction.StartPayment: "is being paid",
-	instruction.Unlock:       "has been unlocked",
+// fieldsOf is a receipt's fields where they needn't be those of its file. Up to protocol version 4 the file of an INTEREST
+// that is paid into another account gives the holding as moved.
+func fieldsOf(r *receipt.Receipt) []receipt.Field {
+	return slices.DeleteFunc(r.Fields(), func(field receipt.Field) bool { return field.Name == "moved_quantity" && r.Moved().Quantity == 0 })
 }
 
-// fieldsForPeople are a receipt's fields, where a request's outcome says what it has done to its target.
+// fieldsForPeople has a request's outcome say what it has done to its target. A receipt says "settled" of anything that
+// has been done, and programs rely on that. A desk says it only of what moves assets.
 func fieldsForPeople(r *receipt.Receipt) []receipt.Field {
-	fields := r.Fields()
-	if meaning := meanings[r.Instruction.Kind]; meaning != "" && r.Outcome == instruction.Settled {
+	fields := fieldsOf(r)
+	if done := r.Instruction.Kind.Effect().Done; done != "" && r.Outcome == instruction.Settled {
 		for i := range fields {
 			if fields[i].Name == "outcome" {
-				fields[i].Value = "done: " + r.Instruction.Target + " " + meaning
+				fields[i].Value = "done: " + r.Instruction.Target + " " + done
 			}
 		}
 	}
 	return fields
-}
-
-// mayHaveSwept is true of the endings that a standing sweep can have. They don't say what it has moved.
-func mayHaveSwept(r *receipt.Receipt) bool {
-	return r.Instruction.Kind == instruction.Sweep && (r.Outcome == instruction.Cancelled || r.Outcome == instruction.Lapsed || r.Outcome == instruction.NotPermitted)
 }
 
 const sweptBefore = "may have moved cash at earlier cut-offs: export lists that"
@@ -40,7 +33,7 @@ const sweptBefore = "may have moved cash at earlier cut-offs: export lists that"
 // settledPart is what to add to an outcome's name if the trade has not settled, but assets have moved under it.
 func settledPart(r *receipt.Receipt) (text string) {
 	in, total := &r.Instruction, r.Progress.Total
-	if mayHaveSwept(r) {
+	if in.MayHaveSwept(r.Outcome) {
 		return "; the sweep " + sweptBefore
 	}
 	if !in.Kind.IsTrade() || r.Outcome == instruction.Settled || r.Outcome == instruction.RepoOpened {

@@ -1,4 +1,4 @@
-"""Send a file of instructions through `tidewater serve`, and book each ending and movement once.
+"""Send a file of instructions through `tidewater serve`, and book each step, ending and movement once.
 
     python3 back_office.py http://127.0.0.1:7410 serve.secret instructions.jsonl books.db
 
@@ -35,8 +35,17 @@ def call(path: Callable[[], str], body: bytes | None, read: Callable[[HTTPRespon
         time.sleep(0.2)
 
 
+unbooked: list[str] = []
+
+
+def check(answer: HTTPResponse) -> bool:
+    lines = json.load(answer)["lines"]  # These outcomes are in no event, since they leave nothing on the ledger.
+    unbooked.extend(f"{x['ref']}: {x['outcome']}: {x['error']}" for x in lines if x["outcome"] in ("rejected", "ref already used", "not voided"))
+    return True
+
+
 def send(some: list[str]) -> None:
-    call(lambda: "/v1/instructions", ("[" + ",".join(some) + "]").encode(), lambda r: json.load(r)["unknown"] == 0)
+    call(lambda: "/v1/instructions", ("[" + ",".join(some) + "]").encode(), check)
 
 
 def unread() -> str:
@@ -47,7 +56,8 @@ def unread() -> str:
 def book(stream: HTTPResponse) -> bool:
     for e in map(json.loads, stream):
         if e["type"] == "outcome":  # An event's movements and its cursor are in one transaction.
-            books.execute("insert into events values (:cursor, :sender, :ref, :outcome)", e["receipt"] | e)
+            outcome = e["receipt"]["outcome" if e["ended"] else "step"]
+            books.execute("insert into events values (:cursor, :sender, :ref, :outcome)", e["receipt"] | e | {"outcome": outcome})
             books.executemany("insert into movements values (:id, :account, :asset, :quantity)", e["movements"])
         else:
             books.commit()
@@ -66,3 +76,5 @@ with ThreadPoolExecutor(20) as pool:
         job.result()
 call(unread, None, book)
 print(*books.execute("select outcome, count(*) from events group by outcome"))
+if unbooked:
+    sys.exit("\n".join(unbooked))

@@ -138,6 +138,13 @@ func fieldsOf(row *csvfile.Row) map[string]string {
 			text = strconv.FormatBool(isSet)
 		case "kind", "isin", "currency", "outside_currency":
 			text = strings.ToUpper(text)
+		case "from_account", "to_account": // take-over-list quotes a name that a spreadsheet would run.
+			if strings.HasPrefix(text, `"`) && strings.EqualFold(row.Trimmed("kind"), instruction.TakeOver.String()) {
+				var err error
+				if text, err = strconv.Unquote(text); err != nil {
+					row.Fail(column, "begins with a quotation mark, but is not a name as take-over-list quotes it")
+				}
+			}
 		case "priority":
 			text = strings.ToLower(text)
 		}

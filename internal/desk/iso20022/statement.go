@@ -52,9 +52,13 @@ func isBond(asset string) bool     { return !isCurrency(asset) }
 // Postings returns what an outcome did to the owner's accounts.
 func (d *Desk) Postings(o receipt.FeedOutcome, source *Message) (postings []Posting) {
 	movements, _ := statement.Describe(o, d.Owner.Member, d.Network.Calendar())
+	securities := o.Moved().Quantity
+	if o.Instruction.Kind == instruction.Interest { // Its entry names the holding that it is paid for.
+		securities = o.Instruction.Quantity
+	}
 	for _, moved := range movements {
 		postings = append(postings, Posting{
-			Account: moved.Account, SecuritiesAccount: moved.SecuritiesAccount, Asset: moved.Asset, Quantity: moved.Quantity, Securities: o.Moved().Quantity, Amount: o.Moved().Amount,
+			Account: moved.Account, SecuritiesAccount: moved.SecuritiesAccount, Asset: moved.Asset, Quantity: moved.Quantity, Securities: securities, Amount: o.Moved().Amount,
 			Counterparty: moved.Counterparty, ID: moved.ID.String(), Outcome: o.Number, Height: o.Height, Time: int64(o.AsOf()), Body: o.Instruction.AppendBody(nil), Closing: o.Progress.Closing,
 			TransactionType: transactionType.first(source.body.at("SttlmParams"), false).textAt("Cd"),
 			CommonReference: group("", commonReference.first(source.body.at("SttlmTpAndAddtlParams"), false)).textAt("CmonId"),

@@ -59,7 +59,7 @@ func (t *Table) write(first []string, terms *Terms) {
 			amount = instruction.FormatAmount(terms.Currency, terms.Amount)
 		}
 		copy(rest, []string{terms.Direction, terms.ISIN, terms.Currency, amount, formatDate(terms.TradeDate), formatDate(terms.SettlementDate),
-			harmless(terms.CommonRef), harmless(terms.Client), harmless(terms.CounterpartyAccount), harmless(terms.CounterpartyClient), harmless(terms.SecuritiesAccount), harmless(terms.ClaimFor)})
+			Harmless(terms.CommonRef), Harmless(terms.Client), Harmless(terms.CounterpartyAccount), Harmless(terms.CounterpartyClient), Harmless(terms.SecuritiesAccount), Harmless(terms.ClaimFor)})
 	}
 	_ = t.lines.Write(t.row) // Flush reports any failure.
 }
@@ -78,7 +78,7 @@ func (t *Table) AddMovement(entry string, m *Movement) {
 	if len(t.row) > len(columns) {
 		t.row[len(columns)] = m.ID.Cursor()
 	}
-	t.write([]string{entry, decimal(m.Height), harmless(m.Account), m.Asset, m.signedAmount(), m.Kind, harmless(m.Ref), decimal(m.Counterparty),
+	t.write([]string{entry, decimal(m.Height), Harmless(m.Account), m.Asset, m.signedAmount(), m.Kind, Harmless(m.Ref), decimal(m.Counterparty),
 		t.when.timeText, decimal(m.Sender), "", m.ID.String(), t.when.dateText, ""}, &m.Terms)
 }
 
@@ -115,7 +115,7 @@ func writeMovements(output io.Writer, all []Movement) error {
 
 func (t *Table) addPositions(entry string, height uint64, all []receipt.Position) {
 	for _, p := range all {
-		t.write([]string{entry, decimal(height), harmless(p.Account), p.Asset, instruction.FormatAmount(p.Asset, p.Quantity)}, nil)
+		t.write([]string{entry, decimal(height), Harmless(p.Account), p.Asset, instruction.FormatAmount(p.Asset, p.Quantity)}, nil)
 	}
 }
 
@@ -125,7 +125,7 @@ func (t *Table) addUnsettled(entry string, all []Unsettled) {
 		if u.Rate != nil {
 			quantity = ""
 		}
-		t.write([]string{entry, decimal(u.Height), harmless(u.Account), u.Asset, quantity, u.Kind, harmless(u.Ref),
+		t.write([]string{entry, decimal(u.Height), Harmless(u.Account), u.Asset, quantity, u.Kind, Harmless(u.Ref),
 			decimal(u.Counterparty), formatTime(u.Time), decimal(u.Sender), u.Reason, "", "", u.AtFault}, &u.Terms)
 	}
 }
@@ -165,9 +165,9 @@ func formatDate(date instruction.Date) string {
 	return date.String()
 }
 
-// harmless quotes a text, which another member may have written, if a spreadsheet
+// Harmless quotes a text, which another member may have written, if a spreadsheet
 // would run it as a formula or a terminal would obey it.
-func harmless(text string) string {
+func Harmless(text string) string {
 	isOdd := func(r rune) bool { return r == '"' || r == '\\' || !strconv.IsPrint(r) }
 	if strings.ContainsFunc(text, isOdd) || strings.IndexAny(text, "=+-@") == 0 {
 		return strconv.Quote(text)
@@ -180,7 +180,7 @@ func (h *Holders) WriteCSV(output io.Writer) error {
 	lines := csv.NewWriter(output)
 	_ = lines.Write([]string{"member", "account", "quantity"}) // Error reports any failure.
 	for _, held := range h.Holders {
-		_ = lines.Write([]string{decimal(held.Member), harmless(held.Account), instruction.FormatAmount(h.Asset, held.Quantity)})
+		_ = lines.Write([]string{decimal(held.Member), Harmless(held.Account), instruction.FormatAmount(h.Asset, held.Quantity)})
 	}
 	lines.Flush()
 	return lines.Error()

@@ -42,3 +42,24 @@ func (s *AccountStatement) withFewerTerms() *AccountStatement {
 	}
 	return &earlier
 }
+
+// asInRelease03 returns a statement as releases up to 0.3 wrote it: with no supply for a repayment, and see withTurnedSender.
+func (s *AccountStatement) asInRelease03() *AccountStatement {
+	earlier := *s
+	earlier.Movements = slices.Clone(s.Movements)
+	for i, m := range earlier.Movements {
+		earlier.Movements[i] = m.withTurnedSender()
+	}
+	earlier.Supply = slices.DeleteFunc(slices.Clone(s.Supply), func(m Movement) bool { return m.Counterparty == s.Member })
+	return &earlier
+}
+
+// withTurnedSender names a repo's cosigner as the sender of its closing leg, as those releases did.
+func (m Movement) withTurnedSender() Movement {
+	if m.isTurned && m.Sender == m.ID.Member {
+		m.Sender = m.Counterparty
+	} else if m.isTurned {
+		m.Sender = m.ID.Member
+	}
+	return m
+}

@@ -9,6 +9,7 @@ import (
 )
 
 // AsLeg returns a receipt as if its leg were the whole trade. Only that of a repo's closing leg differs.
+// A DVP's sender goes by its accounts, which change places, so ask the receipt itself for that.
 func AsLeg(r *receipt.Receipt) *receipt.Receipt {
 	if !r.Progress.Closing {
 		return r

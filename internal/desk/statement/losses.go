@@ -184,7 +184,7 @@ func (l *Losses) addMovement(m *Movement, of fact) error {
 
 // factOfMovement has the texts of a row of CSV.
 func factOfMovement(m *Movement) fact {
-	return fact{m.Sender, harmless(m.Ref), describeMovement(m.signedAmount(), m.Asset, harmless(m.Account), m.Counterparty)}
+	return fact{m.Sender, Harmless(m.Ref), describeMovement(m.signedAmount(), m.Asset, Harmless(m.Account), m.Counterparty)}
 }
 
 func describeMovement(quantity, asset, account string, counterparty uint64) string {
@@ -209,11 +209,12 @@ func (l *Losses) Find(ctx context.Context, c *client.Client, signer instruction.
 				shown = MovementsOf(l.Show(o.Receipt), l.member)
 			}
 			for i, m := range slices.Concat(moved, supplied) {
-				if l.bearOut(factOfMovement(&m), milliseconds(m.Time)); i < len(shown) && shown[i].Account != m.Account {
-					l.bearOut(factOfMovement(&shown[i]), milliseconds(m.Time))
+				if l.bearOutMovement(m); i < len(shown) && shown[i].Account != m.Account {
+					m.Account = shown[i].Account
+					l.bearOutMovement(m)
 				}
 			}
-			for _, ref := range []string{o.Instruction.Ref, harmless(o.Instruction.Ref)} {
+			for _, ref := range []string{o.Instruction.Ref, Harmless(o.Instruction.Ref)} {
 				name := fact{sender: o.Instruction.Sender(), ref: ref}
 				if _, isWanted := now[name]; isWanted {
 					now[name] = o.Outcome.String()
@@ -232,6 +233,13 @@ func (l *Losses) Find(ctx context.Context, c *client.Client, signer instruction.
 		since = 0
 	}
 	return lost, since, err
+}
+
+// bearOutMovement is bearOut for a row, whichever release has exported it.
+func (l *Losses) bearOutMovement(m Movement) {
+	if l.bearOut(factOfMovement(&m), milliseconds(m.Time)); m.isTurned {
+		l.bearOut(factOfMovement(new(m.withTurnedSender())), milliseconds(m.Time))
+	}
 }
 
 // bearOut takes a record of a fact off the list, for its own era and each before. An era can have several, as of a trade that

@@ -27,6 +27,8 @@ type Movement struct {
 	Ref          string           `json:"ref"`
 	Counterparty uint64           `json:"counterparty,string"`
 	Terms
+	// isTurned marks the closing leg of a repo that both members have signed together.
+	isTurned bool
 }
 
 // An ID names a movement for ever: the member, the number of the outcome in its history, and which of that outcome's
@@ -61,10 +63,12 @@ const maxLegs = 4
 // another member's.
 func Describe(o receipt.FeedOutcome, member uint64, calendar genesis.Calendar) (moved, supplied []Movement) {
 	moved, supplied = MovementsOf(o.Receipt, member), supplyOf(o.Receipt, member)
-	for _, movements := range [][]Movement{moved, supplied} { // One of the two is empty.
+	id := ID{Member: member, Outcome: o.Number}
+	for _, movements := range [][]Movement{moved, supplied} {
 		for i := range movements {
 			m := &movements[i]
-			m.ID, m.Date = ID{Member: member, Outcome: o.Number, Leg: uint64(i + 1)}, calendar.DateAt(int64(o.AsOf()))
+			id.Leg++
+			m.ID, m.Date = id, calendar.DateAt(int64(o.AsOf()))
 			m.setDate(&AsLeg(o.Receipt).Instruction, calendar)
 		}
 	}
@@ -84,7 +88,7 @@ func (l *legs) add(side instruction.Sides, counterparty uint64, securities, cash
 	if side == instruction.ToSide {
 		account, cashAccount = in.To, l.Progress.ToCash
 	}
-	if account.Member != l.member {
+	if account.Member != l.member || securities == 0 && cash == 0 {
 		return
 	}
 	if l.Progress.Closing {
@@ -92,6 +96,7 @@ func (l *legs) add(side instruction.Sides, counterparty uint64, securities, cash
 	}
 	m := Movement{Account: account.ID, Height: l.Height, Time: timeAt(l.AsOf()), Kind: in.Kind.String(), Ref: in.Ref,
 		Counterparty: counterparty, Terms: termsOf(&AsLeg(l.Receipt).Instruction, side, l.Moved().Amount)}
+	m.Sender, m.isTurned = in.Sender(), m.Sender != in.Sender()
 	if m.Asset, m.Quantity = in.ISIN, securities; securities != 0 {
 		l.moved = append(l.moved, m)
 	}
@@ -106,45 +111,33 @@ func (l *legs) add(side instruction.Sides, counterparty uint64, securities, cash
 // MovementsOf returns what a receipt did to the member's accounts, without the ids and dates that Describe adds. A matched
 // trade has two receipts, and each stands for its sender's side.
 func MovementsOf(r *receipt.Receipt, member uint64) []Movement {
-	const from, to = instruction.FromSide, instruction.ToSide
-	in, l := &r.Instruction, legs{Receipt: r, member: member}
+	in, l, effect := &r.Instruction, legs{Receipt: r, member: member}, r.Instruction.Kind.Effect()
+	if in.Lock != nil && !in.Kind.Receives() {
+		l.addLocking()
+		return l.moved
+	}
 	quantity, amount := int64(r.Moved().Quantity), int64(r.Moved().Amount)
-	if r.Progress.Closing {
+	if r.Progress.Closing || in.Kind.IsPayout() && r.Outcome != instruction.Paying {
 		quantity, amount = -quantity, -amount
 	}
-	switch in.Kind {
-	case instruction.Pledge, instruction.EndPledge, instruction.TakeOver:
-		l.add(from, otherInPledge(in, member), -quantity, -amount)
-		l.add(to, otherInPledge(in, member), quantity, amount)
-	case instruction.FOP, instruction.DVP:
-		l.add(from, in.To.Member, -quantity, amount)
-		l.add(to, in.From.Member, quantity, -amount)
-	case instruction.Deliver, instruction.DeliverFree:
-		if in.Lock != nil {
-			l.addLocking()
-		} else {
-			l.add(from, in.To.Member, -quantity, amount)
-		}
-	case instruction.Receive, instruction.ReceiveFree:
-		l.add(to, in.From.Member, quantity, -amount)
-	case instruction.Pay, instruction.AskWithdrawal, instruction.Sweep, instruction.Claim:
-		l.add(from, in.To.Member, 0, -amount)
-		l.add(to, in.From.Member, 0, amount)
-	case instruction.Coupon, instruction.Repay:
-		if r.Outcome == instruction.Paying { // Otherwise it is the ending, which gives back what rounding left.
-			amount = -amount
-		}
-		l.add(from, in.From.Member, 0, amount)
-	case instruction.Interest:
-		l.add(to, in.By, 0, amount)
-	case instruction.Principal:
-		l.add(to, in.By, -quantity, amount)
-	case instruction.Issue, instruction.Fund:
-		l.add(to, in.By, quantity, amount)
-	case instruction.Redeem, instruction.Withdraw:
-		l.add(from, in.By, -quantity, -amount)
+	if !in.Kind.OneSided() || !in.Kind.Receives() {
+		l.add(instruction.FromSide, counterpartyOf(in, member, in.To), effect.Bonds.From*quantity, effect.Cash.From*amount)
+	}
+	if !in.Kind.OneSided() || in.Kind.Receives() {
+		l.add(instruction.ToSide, counterpartyOf(in, member, in.From), effect.Bonds.To*quantity, effect.Cash.To*amount)
 	}
 	return l.moved
+}
+
+// counterpartyOf returns whom a member's row names. other is the instruction's other account, if it has two.
+func counterpartyOf(in *instruction.Instruction, member uint64, other instruction.Account) uint64 {
+	switch {
+	case in.Kind == instruction.Pledge || in.Kind.IsSentByTaker():
+		return otherInPledge(in, member)
+	case in.Kind.HasFrom() && in.Kind.HasTo():
+		return other.Member
+	}
+	return in.Sender()
 }
 
 // addLocking adds the changes to the accounts of a seller that is paid outside the ledger.
@@ -175,18 +168,19 @@ func otherInPledge(in *instruction.Instruction, member uint64) uint64 {
 	return in.By
 }
 
-// supplyOf returns the holder's movement as its issuer or cash agent sees it.
+// supplyOf returns what a member, as an issuer or a cash agent, has created or destroyed in other members' accounts.
 func supplyOf(r *receipt.Receipt, member uint64) []Movement {
 	in := &r.Instruction
-	holder := in.To.Member
-	switch in.Kind {
-	case instruction.Issue, instruction.Fund:
-	case instruction.Redeem, instruction.Withdraw:
-		holder = in.From.Member
-	default:
+	if in.Sender() != member || in.Kind.HasFrom() == in.Kind.HasTo() {
 		return nil
+	} else if in.Kind.IsPayout() || in.Kind.IsProceeds() {
+		return repaidBy(r, member)
 	}
-	if in.By != member || holder == member {
+	holder := in.To.Member
+	if in.Kind.HasFrom() {
+		holder = in.From.Member
+	}
+	if holder == member {
 		return nil
 	}
 	supplied := MovementsOf(r, holder)
@@ -195,4 +189,20 @@ func supplyOf(r *receipt.Receipt, member uint64) []Movement {
 		m.Account, m.Direction, m.Counterparty, m.CounterpartyAccount = "", "", holder, m.Account
 	}
 	return supplied
+}
+
+// repaidBy is supplyOf for a payout. Its issuer isn't told the holders, so a repayment's ending has one row for all the bonds.
+// Those that the issuer held itself are among its movements already, so each of its own holdings has a row that takes it off.
+func repaidBy(r *receipt.Receipt, issuer uint64) []Movement {
+	in, quantity := &r.Instruction, int64(0)
+	if in.Kind == instruction.Repay && r.Outcome == instruction.Settled {
+		quantity = -int64(r.Progress.Total.Quantity)
+	} else if in.Kind == instruction.Principal && in.To.Member == issuer {
+		quantity = int64(r.Moved().Quantity)
+	}
+	if quantity == 0 {
+		return nil
+	}
+	return []Movement{{Asset: in.ISIN, Quantity: quantity, Height: r.Height, Time: timeAt(r.AsOf()), Kind: in.Kind.String(), Ref: in.Ref,
+		Counterparty: issuer, Terms: Terms{Sender: issuer, ISIN: in.ISIN}}}
 }

@@ -96,7 +96,7 @@ func Verify(verifier *receipt.Verifier, data []byte) (*AccountStatement, error) 
 		if err != nil {
 			return nil, err
 		}
-		if s.isIn(data) || s.withFewerTerms().isIn(data) {
+		if s.isIn(data) || s.asInRelease03().isIn(data) || s.asInRelease03().withFewerTerms().isIn(data) {
 			s.HasOldFaults = asAtFirst
 			return s, nil
 		}

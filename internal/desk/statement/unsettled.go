@@ -74,7 +74,7 @@ func unsettled(open receipt.OpenInstruction, member uint64, calendar genesis.Cal
 }
 
 func movesOnlyCash(in *instruction.Instruction) bool {
-	return in.ISIN == "" || in.Kind.IsPayout() || in.Kind == instruction.Claim
+	return in.ISIN == "" || !in.Kind.Effect().Bonds.Moves() && in.Currency != ""
 }
 
 // sideOf returns the side of an instruction that is the member's, if either is. If both are, it is the sender's side.

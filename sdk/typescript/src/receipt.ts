@@ -1,6 +1,7 @@
 // Receipts, and the verifier that makes them: docs/specification/receipts.md.
 
 import type { BondTerms } from "./register.js";
+import { effects } from "./effects.js";
 import { type FinalBlock, verifyFinality } from "./finality.js";
 import { adviceOnFormat1, checkStamp, migrated, readOldBody } from "./format1.js";
 import type { Genesis } from "./genesis.js";
@@ -222,9 +223,11 @@ export const isInherited = ({ predecessor }: Genesis, { block }: Receipt): boole
 
 /** moved gives what this very outcome moved. For a trade that may be only a part, and the cash goes by the seller's amount. */
 export function moved(receipt: Receipt): Movement {
-  const [{ progress }, { securities, cash, record }] = [receipt, fieldsOf(receipt.instruction.terms)];
-  const inFull = receipt.status === "final" && receipt.outcome === "settled" && record === undefined && !(progress && saysMoreThanTime(progress));
-  return inFull ? { quantity: securities?.quantity ?? 0n, amount: cash?.amount ?? 0n } : (progress?.moved ?? { quantity: 0n, amount: 0n });
+  const { progress, instruction: { terms } } = receipt;
+  const [{ securities, cash }, effect] = [fieldsOf(terms), effects[terms.kind]];
+  const inFull = receipt.status === "final" && receipt.outcome === "settled" && effect !== "rate" && effect !== "kept" && !(progress && saysMoreThanTime(progress));
+  const { quantity, amount } = inFull ? { quantity: securities?.quantity ?? 0n, amount: cash?.amount ?? 0n } : (progress?.moved ?? { quantity: 0n, amount: 0n });
+  return { quantity: effect === "bonds" || effect === "both" ? quantity : 0n, amount };
 }
 
 const inWords = (values: object): Record<string, string> =>
