@@ -201,7 +201,7 @@ func (m migrated) awaitHeight(home config.Home, height uint64, isArchive bool) {
 	if home.IsObserver() {
 		address = fmt.Sprintf("%x@%s", [32]byte(must.Get(config.ReadObserverKey(home.Paths.Key)).Public()), address)
 	}
-	desk := must.Get(client.New(client.Options{Genesis: file, Nodes: []client.Node{{Address: address}}, OnlyNodes: true}))
+	desk := must.Get(client.New(client.Options{Genesis: file, Handovers: receipt.HandoversBeside(home.Paths.Genesis), Nodes: []client.Node{{Address: address}}, OnlyNodes: true}))
 	defer desk.Close()
 	waitFor(m.T, func() bool {
 		status, err := desk.Network(m.Context())

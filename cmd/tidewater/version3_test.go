@@ -32,23 +32,7 @@ func TestTheRecordedNetworkOfVersion3UpgradesUnderLoadAndGoesOn(t *testing.T) {
 	t.Parallel()
 	m := migrated{t, recording.UnpackVersion3(t)}
 	devnet := filepath.Join(m.dir, "devnet")
-	proofs := must.Get(fs.Glob(os.DirFS(m.dir), "proofs/*"))
-	if output := clitest.Self.Succeed(t, m.dir, "verify --quiet --genesis devnet/genesis.json "+strings.Join(proofs, " ")); output != "14 verified" {
-		t.Error(output)
-	}
-	hasBucket := m.moveIn()
-	// With an empty disk, the observer executes every block from the genesis, and halts if a result differs.
-	observer := filepath.Join(devnet, "observers/0")
-	must.Succeed(t, os.Rename(filepath.Join(observer, "data"), filepath.Join(m.dir, "lost")))
-	first := startProcess(t, devnet, "first.log", "ledger-node --home machines/first")
-	startProcess(t, devnet, "standby.log", "ledger-node --home machines/standby")
-	startProcess(t, devnet, "observer.log", "node --home observers/0")
-	var validators []*exec.Cmd
-	for i, home := range must.Get(filepath.Glob(devnet + "/validators/*")) { // Unpacked, their signing records count as copies.
-		must.Succeed(t, node.OverrideRecord(must.Get(config.Load(home))))
-		validators = append(validators, startProcess(t, devnet, fmt.Sprint(i, ".log"), "node --home "+home))
-	}
-	m.expect("2", "transfer --ref last --from 2/1 --to 3/1 --isin XS0000000017 --quantity 11", m.oldAnswer("last"))
+	nodes := m.startRecorded(14)
 	m.expect("2", "status high-1500 --wait", settledReceipt)
 
 	stopLoad := m.keepPaying()
@@ -62,25 +46,57 @@ func TestTheRecordedNetworkOfVersion3UpgradesUnderLoadAndGoesOn(t *testing.T) {
 	if want := fmt.Sprintf("%d.%02d", 10_000_000+cents/100, cents%100); !strings.Contains(m.as("4", "positions"), want) {
 		t.Errorf("member 4 should have USD %s beside its coupon:\n%s", want, m.as("4", "positions"))
 	}
-	m.checkBooksOfVersion3()
+	m.checkRecordedBooks("2027-01-09", "last")
 	for _, directory := range []string{"validators/3/data", "machines/first/ledger", "machines/standby/ledger"} {
 		if first, err := os.ReadFile(filepath.Join(devnet, directory, builds.FirstFile)); !strings.HasPrefix(string(first), must.Get(release.Build())) {
 			t.Errorf("%s has %q as the build that brought version 4 in: %v", directory, first, err)
 		}
 	}
-	clitest.WriteText(t, m.dir, "gateway/state/moved", "")
-	c := &custodian{T: t, dir: m.dir, name: "gateway", member: 1, seen: map[string]bool{}}
+	m.checkGatewayStandbyAndBucket(nodes)
+}
+
+// recordedNodes are the running programs of a recording that has a standby.
+type recordedNodes struct {
+	first      *exec.Cmd
+	validators []*exec.Cmd
+	observer   string
+	hasBucket  bool
+}
+
+// startRecorded verifies the recording's proofs, starts its nodes, and has the last transfer repeated.
+func (m migrated) startRecorded(proofCount int) recordedNodes {
+	devnet, proofs := filepath.Join(m.dir, "devnet"), must.Get(fs.Glob(os.DirFS(m.dir), "proofs/*"))
+	if output := clitest.Self.Succeed(m.T, m.dir, "verify --quiet --genesis devnet/genesis.json "+strings.Join(proofs, " ")); output != fmt.Sprint(proofCount, " verified") {
+		m.Error(output)
+	}
+	nodes := recordedNodes{hasBucket: m.moveIn(), observer: filepath.Join(devnet, "observers/0")}
+	// With an empty disk, the observer executes every block from the genesis, and halts if a result differs.
+	must.Succeed(m.T, os.Rename(filepath.Join(nodes.observer, "data"), filepath.Join(m.dir, "lost")))
+	nodes.first = startProcess(m.T, devnet, "first.log", "ledger-node --home machines/first")
+	startProcess(m.T, devnet, "standby.log", "ledger-node --home machines/standby")
+	startProcess(m.T, devnet, "observer.log", "node --home observers/0")
+	for i, home := range must.Get(filepath.Glob(devnet + "/validators/*")) { // Unpacked, their signing records count as copies.
+		must.Succeed(m.T, node.OverrideRecord(must.Get(config.Load(home))))
+		nodes.validators = append(nodes.validators, startProcess(m.T, devnet, fmt.Sprint(i, ".log"), "node --home "+home))
+	}
+	m.expect("2", "transfer --ref last --from 2/1 --to 3/1 --isin XS0000000017 --quantity 11", m.oldAnswer("last"))
+	return nodes
+}
+
+func (m migrated) checkGatewayStandbyAndBucket(nodes recordedNodes) {
+	clitest.WriteText(m.T, m.dir, "gateway/state/moved", "")
+	c := &custodian{T: m.T, dir: m.dir, name: "gateway", member: 1, seen: map[string]bool{}}
 	c.start()
 	c.send(cancelRequest)
 	c.expect("sese.024", ">SALE-1<", "CANI")
 
-	must.Succeed(t, first.Process.Kill())
-	must.Succeed(t, validators[3].Process.Kill())
+	must.Succeed(m.T, nodes.first.Process.Kill())
+	must.Succeed(m.T, nodes.validators[3].Process.Kill())
 	last := m.expect("2", "pay --ref by-standby --from 2/1 --to 3/1 --currency USD --amount 1", settledReceipt)
-	m.awaitHeight(must.Get(config.Load(observer)), must.Get(strconv.ParseUint(last["height"], 10, 64)), false)
-	if hasBucket {
-		clitest.Self.Succeed(t, devnet, "bucket rehearse --home validators/1 --recovery-key ../recovery.txt")
-		clitest.Self.Succeed(t, devnet, "bucket check --home validators/1")
+	m.awaitHeight(must.Get(config.Load(nodes.observer)), must.Get(strconv.ParseUint(last["height"], 10, 64)), false)
+	if nodes.hasBucket {
+		clitest.Self.Succeed(m.T, m.dir+"/devnet", "bucket rehearse --home validators/1 --recovery-key ../recovery.txt")
+		clitest.Self.Succeed(m.T, m.dir+"/devnet", "bucket check --home validators/1")
 	}
 }
 
@@ -152,16 +168,17 @@ func (m migrated) checkWhatWasOpenInVersion3() {
 	}
 }
 
-func (m migrated) checkBooksOfVersion3() {
+// checkRecordedBooks takes the date of the recorded statement, and the ref of the first movement after the recorded export.
+func (m migrated) checkRecordedBooks(date, next string) {
 	columns := []string{"height", "account", "asset", "quantity", "kind", "ref", "counterparty", "time", "id", "reason"}
-	old, now := string(must.Get(os.ReadFile(m.dir+"/books/statement.csv"))), m.as("2", "statement --from 2027-01-09 --to 2027-01-09")
+	old, now := string(must.Get(os.ReadFile(m.dir+"/books/statement.csv"))), m.as("2", "statement --from "+date+" --to "+date)
 	for _, entry := range []string{"opening", "movement", "closing", "waiting"} {
 		if !slices.Equal(rowsOf(old, entry, columns...), rowsOf(now, entry, columns...)) {
 			m.Errorf("the statement was\n%s\nand is\n%s", old, now)
 		}
 	}
 	cursors := rowsOf(string(must.Get(os.ReadFile(m.dir+"/books/export.csv"))), "movement", "cursor")
-	if later := rowsOf(m.as("2", "export --since "+cursors[len(cursors)-1]), "movement", "ref"); len(later) < 6000 || later[0] != "last" {
+	if later := rowsOf(m.as("2", "export --since "+cursors[len(cursors)-1]), "movement", "ref"); len(later) < 6000 || later[0] != next {
 		m.Errorf("the old cursor gives %d movements, the first being %q", len(later), later[:min(1, len(later))])
 	}
 }
