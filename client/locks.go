@@ -35,13 +35,16 @@ func AskAgent(ctx context.Context, url string, sides ...*instruction.Instruction
 	return nil
 }
 
+// unredirected follows no redirection, by which another firm's URL could have a desk send requests into its own network.
+var unredirected = &http.Client{CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+
 func askHashes(ctx context.Context, url string, deals []instruction.Hash) (hashes []instruction.Hashes, _ error) {
 	question, _ := json.Marshal(deals) // A Hash can't fail to encode.
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(question))
 	if err != nil {
 		return nil, err
 	}
-	response, err := http.DefaultClient.Do(request)
+	response, err := unredirected.Do(request)
 	if err != nil {
 		return nil, err
 	}

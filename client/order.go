@@ -74,6 +74,8 @@ func (c *Client) prepare(ctx context.Context, o *order, in *instruction.Instruct
 	}
 	if fault := in.ValidateUnsigned(); fault != nil {
 		return nil, rejected(fault)
+	} else if in.Kind == instruction.Unlock && in.Unpaid != (in.Secret == nil) {
+		return nil, &RejectedError{"secret", "give either a secret, or Unpaid to deliver the bonds whether or not they have been paid for"}
 	}
 	o.sender, o.refHash, o.class.alone = in.Sender(), hashOfRef(in.Ref), o.fixed || len(o.signers) > 2
 	if max(in.Expiry-o.submittedAt, o.submittedAt-in.Expiry) < nearDeadline.Milliseconds() {

@@ -125,6 +125,9 @@ type Instruction struct {
 	// Lock is nil unless the trade is paid outside the ledger, and Secret is an Unlock's. They need protocol version 4.
 	Lock   *Lock
 	Secret *Secret
+	// Unpaid says that an Unlock is meant to have no Secret, and so to deliver the bonds whether or not they are paid for.
+	// It is not encoded. A client sends no such Unlock without it, since a secret may be missing by mistake.
+	Unpaid bool
 
 	// Unsolicited lets other members deliver to the opened account bonds that its member has not signed for.
 	// That saves the member a signature for each delivery, which we have not measured. It is off by default, because

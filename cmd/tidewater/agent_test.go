@@ -312,7 +312,8 @@ func (s *outsideSale) pay(ctx context.Context) {
 			found, n := inCreditTransfer.FindStringSubmatch(string(must.Get(os.ReadFile(path)))), 0
 			fmt.Sscan(found[1], &n)
 			s.payments[n] += 1 - n%2
-			answer := fmt.Sprintf("<Document><FIToFIPmtStsRpt><TxInfAndSts><OrgnlUETR>%s</OrgnlUETR><TxSts>%s</TxSts></TxInfAndSts></FIToFIPmtStsRpt></Document>", found[2], []string{"ACSC", "RJCT"}[n%2])
+			answer := fmt.Sprintf("<Document><FIToFIPmtStsRpt><TxInfAndSts><OrgnlUETR>%s</OrgnlUETR>%s</TxInfAndSts></FIToFIPmtStsRpt></Document>", found[2],
+				[]string{"<TxSts>ACSC</TxSts>", "<TxSts>RJCT</TxSts><StsRsnInf><Rsn><Cd>AM04</Cd></Rsn></StsRsnInf>"}[n%2])
 			must.Do(os.WriteFile(s.dir+"/bank/inbox/"+filepath.Base(path), []byte(answer), 0o600))
 			must.Do(os.Remove(path))
 		}

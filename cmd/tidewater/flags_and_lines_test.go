@@ -53,7 +53,7 @@ func wordingsOfKinds() []wording {
 		kind("receive --key 2.key", "RECEIVE", from, to, bond, cash), kind("receive --free --key 2.key", "RECEIVE_FREE", from, to, bond),
 		kind("hold", "HOLD", target), kind("release", "RELEASE", target), kind("cancel", "CANCEL", target), kind("modify", "MODIFY", target),
 		kind("receive --key 2.key", "RECEIVE_FREE", from, to, bond, lock), kind("start-payment", "START_PAYMENT", target),
-		kind("unlock --unpaid", "UNLOCK", target), kind("unlock --secret "+first, "UNLOCK secret="+first, target),
+		kind("unlock --unpaid", "UNLOCK unpaid=true", target), kind("unlock --secret "+first, "UNLOCK secret="+first, target),
 		kind("issue", "ISSUE", to, bond), kind("redeem"+both, "REDEEM", from, bond), kind("fund", "FUND", to, cash), kind("withdraw"+both, "WITHDRAW", from, cash),
 		kind("open --account 1/a", "OPEN to_member=1 to_account=a"),
 		kind("pledge --taker 2", "PLEDGE subject=2 to_member=1 to_account=a~pledge~2", from, bond),

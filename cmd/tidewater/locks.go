@@ -100,6 +100,7 @@ The seller can also deliver them with no secret, and then has only the buyer's w
 		if text != "true" {
 			return errors.New("takes no value")
 		}
+		in.Unpaid = true
 		return nil
 	})
 	command.MarkFlagsOneRequired("secret", "unpaid")

@@ -38,6 +38,7 @@ A trade may also have these, which mean what deliver's flags do:
   with,after,link_colleague,closing_date,closing_due,closing_amount,no_claims
 A DELIVER_FREE or RECEIVE_FREE that is paid outside the ledger has
   agent,outside_currency,outside_amount,deliver_hash,return_hash
+An UNLOCK has a secret, or else unpaid as true, which delivers the bonds whether or not they are paid for.
 An amount is in its currency's decimals, such as 497.50. Refs must be of a kind that a spreadsheet
 leaves alone, such as T-1001, unless --exact-refs is given.
 

@@ -33,6 +33,8 @@ type Format struct {
 	// NoOpenEnd refuses a last line that ends in a figure without a line end. A copy that was cut short there would pay
 	// 125 for 1250000.
 	NoOpenEnd bool
+	// NeedsLineEnd refuses any last line without one. It is for names, such as accounts', whose start may be another name.
+	NeedsLineEnd bool
 }
 
 // A LineError is a fault of one line. The Reader can go on to the next.
@@ -168,7 +170,8 @@ func (r *Reader) checkShape() error {
 	if r.format.NoShortLines && len(fields) < len(r.header) {
 		return fmt.Errorf("it has %d fields, and the header %d", len(fields), len(r.header))
 	}
-	if last := fields[len(fields)-1]; r.format.NoOpenEnd && r.source.isFigureAt(r.records.InputOffset()) && !ofFixedLength.MatchString(last) {
+	if last := fields[len(fields)-1]; r.format.NoOpenEnd && r.source.isFigureAt(r.records.InputOffset()) && !ofFixedLength.MatchString(last) ||
+		r.format.NeedsLineEnd && r.records.InputOffset() == r.source.size && r.source.last != '\n' && r.source.last != '\r' {
 		return fmt.Errorf("the file ends in %.60q without a line end, so it may have been cut short; if it is whole, end the line", last)
 	}
 	return nil

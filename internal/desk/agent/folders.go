@@ -2,17 +2,15 @@ package agent
 
 import (
 	"context"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"io/fs"
-	"log/slog"
 	"os"
 	"path/filepath"
-	"strings"
 	"sync"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
 	"github.com/tidewater-clearing/tidewater/internal/storage/durable"
 )
 
@@ -20,98 +18,142 @@ import (
 type Bank struct {
 	BIC string
 	// Account may be empty.
-	Account string
+	Account string `json:",omitzero"`
 }
 
 // Folders is the Connector that writes a pacs.009 in its outbox, and awaits a pacs.002 in its inbox.
 //
 // Whoever takes a message may delete it, so it must never be written twice. It is therefore written under a hidden name before
 // the payment starts, and sending is one rename. If neither name is there, it has been sent. The folder sent has a copy of each,
-// so that it is not staged again, and the first final answer, so that no later one can change which secret is revealed.
+// against which answers are checked, and the first final answer, so that no later one can change which secret is revealed.
 type Folders struct {
 	directory string
 	banks     map[uint64]Bank
-	log       *slog.Logger
+	// finalReasons are the owner's own, beside the standard's.
+	finalReasons []string
+	turn         *os.File
+	identity     disk.Identity
 
-	// turns keep two locks with the same hashes from staging a message while it is sent.
+	// turns keep a message from being staged or dropped while it is sent.
 	turns [256]sync.Mutex
+	// lingering says since when each rejected message has been seen in the outbox.
+	lingering map[string]time.Time
 
 	mutex sync.Mutex
 	// answered is closed, and replaced, whenever answers have been filed.
 	answered chan struct{}
-	// complaints has the last that was logged of each file in the inbox.
-	complaints map[string]string
+	// doubts has one for each file that stays in the inbox.
+	doubts []Doubt
 }
 
-// OpenFolders makes the folders in a directory. Run must then read the inbox.
-func OpenFolders(directory string, banks map[uint64]Bank, log *slog.Logger) (*Folders, error) {
-	f := &Folders{directory: directory, banks: banks, log: log, answered: make(chan struct{}), complaints: map[string]string{}}
-	return f, errors.Join(durable.MakeDirectory(f.path("outbox")), durable.MakeDirectory(f.path("inbox")), durable.MakeDirectory(f.path("sent")))
+const booksOfFolders = "the folders of messages"
+
+// OpenFolders makes the folders in a directory, and takes them for this process. Run must then read the inbox.
+func OpenFolders(directory string, banks map[uint64]Bank, finalReasons []string) (*Folders, error) {
+	f := &Folders{directory: directory, banks: banks, finalReasons: finalReasons, answered: make(chan struct{}), lingering: map[string]time.Time{}}
+	err := errors.Join(durable.MakeDirectory(f.path("outbox")), durable.MakeDirectory(f.path("inbox")), durable.MakeDirectory(f.path("sent")))
+	if err != nil {
+		return nil, err
+	}
+	if f.turn, err = takeTurn(f.path(".folders.lock")); err != nil {
+		return nil, err
+	}
+	if f.identity, err = (disk.OS{}).Identify(f.turn.Name()); err == nil {
+		err = durable.Sync(directory)
+	}
+	if err != nil {
+		return nil, errors.Join(err, f.Close())
+	}
+	return f, nil
 }
+
+// Close frees the folders.
+func (f *Folders) Close() error { return f.turn.Close() }
 
 func (f *Folders) path(names ...string) string {
 	return filepath.Join(f.directory, filepath.Join(names...))
 }
 
-func nameOf(p Payment) string { return hex.EncodeToString(p.ID[:]) }
-
-func (f *Folders) staged(p Payment) string   { return f.path("outbox", "."+nameOf(p)+".staged") }
+func (f *Folders) staged(id string) string   { return f.path("outbox", "."+id+".staged") }
+func (f *Folders) outgoing(id string) string { return f.path("outbox", id+".pacs.009.xml") }
 func (f *Folders) copyOf(id string) string   { return f.path("sent", id+".pacs.009.xml") }
 func (f *Folders) answerTo(id string) string { return f.path("sent", id+".pacs.002.xml") }
 
-// Prepare stages the message.
-func (f *Folders) Prepare(_ context.Context, p Payment) error {
-	for _, member := range []uint64{p.Payer, p.Payee} {
-		if f.banks[member].BIC == "" {
-			return Refusal(fmt.Sprintf("member %d has no BIC", member))
-		}
-	}
-	defer f.takeTurn(p)()
-	if _, err := os.Stat(f.copyOf(nameOf(p))); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return durable.Publish(f.staged(p), creditTransfer(p, f.banks[p.Payer], f.banks[p.Payee], time.Now()))
+// likenessOf stands in for the copy of a message that may have been sent from folders that are lost.
+func (f *Folders) likenessOf(id string) string { return f.path("sent", id+".unknown.xml") }
+
+func (f *Folders) takeTurn(id string) (end func()) {
+	turn := &f.turns[id[0]<<4^id[1]]
+	turn.Lock()
+	return turn.Unlock
 }
 
-func (f *Folders) takeTurn(p Payment) (end func()) {
-	f.turns[p.ID[0]].Lock()
-	return f.turns[p.ID[0]].Unlock
+// Route is between the two members' banks.
+func (f *Folders) Route(p Payment) (Route, error) {
+	for _, member := range []uint64{p.Payer, p.Payee} {
+		if f.banks[member].BIC == "" {
+			return Route{}, fmt.Errorf("member %d has no BIC", member)
+		}
+	}
+	return Route{Books: booksOfFolders, Debtor: f.banks[p.Payer], Creditor: f.banks[p.Payee], Folders: f.identity}, nil
+}
+
+func checkIsByMessage(p Payment) error {
+	if p.Route.Books != "" && p.Route.Books != booksOfFolders {
+		return fmt.Errorf("the payment belongs in %s", p.Route.Books)
+	}
+	return nil
+}
+
+// Prepare stages the message.
+func (f *Folders) Prepare(_ context.Context, p Payment) error {
+	if err := checkIsByMessage(p); err != nil {
+		return err
+	} else if !f.identity.Matches(p.Route.Folders) {
+		return errors.New("the payment has started in other folders")
+	}
+	defer f.takeTurn(p.ID)()
+	if _, err := os.Stat(f.copyOf(p.ID)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return durable.Publish(f.staged(p.ID), creditTransfer(p, time.Now()))
 }
 
 // Pay sends the message if it is staged, and waits for its answer.
-func (f *Folders) Pay(ctx context.Context, p Payment) error {
+func (f *Folders) Pay(ctx context.Context, p Payment) (Finding, error) {
 	if err := f.send(p); err != nil {
-		return err
+		return Finding{}, err
 	}
 	for {
 		f.mutex.Lock()
 		answered := f.answered
 		f.mutex.Unlock()
-		if answer, err := f.filed(nameOf(p)); err != nil || answer != nil {
-			return errors.Join(err, answer.refusal())
+		if found, err := f.Find(ctx, p); err != nil || found.Stage.isFinal() {
+			return found, err
 		}
 		select {
 		case <-ctx.Done():
-			return ctx.Err()
+			return Finding{}, ctx.Err()
 		case <-answered:
 		}
 	}
 }
 
+// send leaves what is staged in a copy of the folders, since the original may have sent it.
 func (f *Folders) send(p Payment) error {
-	defer f.takeTurn(p)()
-	message, err := os.ReadFile(f.staged(p))
-	if errors.Is(err, fs.ErrNotExist) {
-		if _, err = os.Stat(f.copyOf(nameOf(p))); errors.Is(err, fs.ErrNotExist) { // It started in folders that have been lost.
-			err = durable.WriteFile(f.copyOf(nameOf(p)), nil)
-		}
+	if err := checkIsByMessage(p); err != nil || !f.identity.Matches(p.Route.Folders) {
 		return err
 	}
-	if err == nil {
-		err = durable.WriteFile(f.copyOf(nameOf(p)), message)
+	defer f.takeTurn(p.ID)()
+	message, err := os.ReadFile(f.staged(p.ID))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
 	}
 	if err == nil {
-		err = os.Rename(f.staged(p), f.path("outbox", nameOf(p)+".pacs.009.xml"))
+		err = durable.WriteFile(f.copyOf(p.ID), message)
+	}
+	if err == nil {
+		err = os.Rename(f.staged(p.ID), f.outgoing(p.ID))
 	}
 	if err == nil {
 		err = durable.Sync(f.path("outbox"))
@@ -119,112 +161,67 @@ func (f *Folders) send(p Payment) error {
 	return err
 }
 
-// Books are the same for all, since a message is only ever staged before its payment starts.
-func (f *Folders) Books() map[uint64]string {
-	books := map[uint64]string{}
-	for member := range f.banks {
-		books[member] = "the folders of messages"
+// Find looks in sent. From then on an answer to the payment is taken, even if sent has no copy of it.
+func (f *Folders) Find(_ context.Context, p Payment) (Finding, error) {
+	if err := checkIsByMessage(p); err != nil {
+		return Finding{}, err
 	}
-	return books
+	if found, err := f.filed(p.ID); err != nil || found.Stage != "" {
+		return found, err
+	}
+	var found Finding
+	if kept, err := os.Stat(f.copyOf(p.ID)); err == nil {
+		if found.Stage = ordered; kept.Size() > 0 { // Release 0.3 left an empty one in place of a likeness.
+			return found, nil
+		}
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return found, err
+	}
+	if _, err := os.Stat(f.likenessOf(p.ID)); !errors.Is(err, fs.ErrNotExist) {
+		return found, err
+	}
+	return found, durable.WriteFile(f.likenessOf(p.ID), creditTransfer(p, time.Now()))
 }
+
+// Stands is true, since a final answer is never taken back.
+func (*Folders) Stands(context.Context, Payment, place) (bool, error) { return true, nil }
 
 // Forget drops a message that has not been sent.
-func (f *Folders) Forget(p Payment) { os.Remove(f.staged(p)) }
+func (f *Folders) Forget(p Payment, isUnsent bool) error {
+	defer f.takeTurn(p.ID)()
+	paths := []string{f.staged(p.ID)}
+	if isUnsent {
+		if found, err := f.filed(p.ID); err != nil || found.Stage != "" {
+			return errors.Join(err, fmt.Errorf("%s has an answer to it", f.answerTo(p.ID)))
+		}
+		paths = append(paths, f.outgoing(p.ID), f.copyOf(p.ID), f.likenessOf(p.ID))
+	}
+	for _, path := range paths {
+		if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}
 
-// filed returns a payment's final answer, or nil.
-func (f *Folders) filed(id string) (*answer, error) {
+// filed returns a payment's final answer, if it has one.
+func (f *Folders) filed(id string) (Finding, error) {
 	text, err := os.ReadFile(f.answerTo(id))
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
+		return Finding{}, nil
 	} else if err != nil {
-		return nil, err
+		return Finding{}, err
 	}
-	answers, err := readAnswers(text)
-	for i := range answers {
-		if answers[i].id == id {
-			return &answers[i], nil
-		}
+	found, err := decodeFinding(id, text)
+	if err != nil {
+		return Finding{}, fmt.Errorf("%s: %w", f.answerTo(id), err)
 	}
-	return nil, errors.Join(fmt.Errorf("%s has no answer to it", f.answerTo(id)), err)
+	return found, nil
 }
 
-// Run reads the inbox until ctx ends.
-func (f *Folders) Run(ctx context.Context) {
-	for pause(ctx, 100*time.Millisecond) {
-		f.readInbox()
-	}
-}
-
-// A report is a file in the inbox.
-type report struct {
-	name    string
-	answers []answer
-}
-
-// readInbox files the final answers. A file stays, with a complaint, if it can't be read, contradicts another or is for someone else.
-func (f *Folders) readInbox() {
-	files, err := os.ReadDir(f.path("inbox"))
-	f.complain("", err)
-	var reports []report
-	said := map[answer]bool{}
-	for _, file := range files {
-		if !strings.EqualFold(filepath.Ext(file.Name()), ".xml") || !file.Type().IsRegular() {
-			continue
-		}
-		answers, err := readReport(f.path("inbox", file.Name()))
-		if err != nil {
-			f.complain(file.Name(), err)
-			continue
-		}
-		reports = append(reports, report{file.Name(), answers})
-		for _, a := range answers {
-			said[answer{id: a.id, isPaid: a.isPaid}] = true
-		}
-	}
-	filed := 0
-	for _, r := range reports {
-		var faults []error
-		for _, a := range r.answers {
-			isNew, err := f.file(a, said[answer{id: a.id, isPaid: !a.isPaid}])
-			if faults = append(faults, err); isNew {
-				filed++
-			}
-		}
-		if err = errors.Join(faults...); err == nil {
-			err = os.Remove(f.path("inbox", r.name))
-		}
-		f.complain(r.name, err)
-	}
-	if filed > 0 {
-		f.mutex.Lock()
-		close(f.answered)
-		f.answered = make(chan struct{})
-		f.mutex.Unlock()
-	}
-}
-
-func (f *Folders) file(a answer, isContradicted bool) (isNew bool, _ error) {
-	switch earlier, err := f.filed(a.id); {
-	case err != nil:
-		return false, err
-	case earlier != nil && earlier.isPaid != a.isPaid:
-		return false, fmt.Errorf("it contradicts the answer to %s that has been acted on: settle that with the two parties", a.id)
-	case earlier != nil:
-		return false, nil
-	case isContradicted:
-		return false, fmt.Errorf("the inbox says both that %s is paid and that it is rejected: take out what is false", a.id)
-	}
-	if _, err := os.Stat(f.copyOf(a.id)); err != nil {
-		return false, fmt.Errorf("it answers %s, which this agent is not known to have sent: %w", a.id, err)
-	}
-	return true, durable.WriteFile(f.answerTo(a.id), a.encode())
-}
-
-func (f *Folders) complain(name string, err error) {
-	if err == nil {
-		delete(f.complaints, name)
-	} else if f.complaints[name] != err.Error() {
-		f.complaints[name] = err.Error()
-		f.log.Error("not acted on", "file", f.path("inbox", name), "why", err)
-	}
+// Doubts are the files that stay in the inbox.
+func (f *Folders) Doubts() []Doubt {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.doubts
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
 // A Wallet is a member's account on the network that has the cash.
@@ -17,76 +18,135 @@ type Wallet struct {
 	// Signer may pay from it. It is nil for a member that only sells.
 	Signer *instruction.Signer
 
-	mutex sync.Mutex
-	// tested is when the Signer was last found to work.
-	tested time.Time
+	// testing is held, by a send, while the Signer is tried. tested is when it was last found to work.
+	testing  chan struct{}
+	makeOnce sync.Once
+	tested   time.Time
 }
 
-// A Network is the Connector to a second Tidewater network. It keeps nothing: that ledger uses each ref once, and gives a
-// repeat the first one's receipt.
+// A Network is the Connector to a second Tidewater network. That ledger uses each of a member's refs once, and gives a repeat
+// the first one's receipt.
 type Network struct {
-	Client *client.Client
+	Ledger Ledger
 	// Wallets are by the member's number on the network that has the bonds.
 	Wallets map[uint64]*Wallet
 }
 
+// questionTimeout bounds a read of the second network.
+const questionTimeout = 30 * time.Second
+
+func (n *Network) booksOf(payer instruction.Account) string {
+	return fmt.Sprintf("an account of member %d on the chain %v", payer.Member, n.Ledger.ChainID())
+}
+
+// Route is between the two members' wallets.
+func (n *Network) Route(p Payment) (Route, error) {
+	payer, payee := n.Wallets[p.Payer], n.Wallets[p.Payee]
+	switch {
+	case payee == nil:
+		return Route{}, fmt.Errorf("member %d has no account for cash", p.Payee)
+	case payer == nil || payer.Signer == nil:
+		return Route{}, fmt.Errorf("member %d has given no key to pay with", p.Payer)
+	}
+	return Route{Books: n.booksOf(payer.Account), From: payer.Account, To: payee.Account}, nil
+}
+
+// walletFor returns the payer's, if its key is for the books in which the payment has started.
+func (n *Network) walletFor(p Payment) (*Wallet, error) {
+	if payer := n.Wallets[p.Payer]; payer != nil && payer.Signer != nil && n.booksOf(payer.Account) == p.Route.Books {
+		return payer, nil
+	} else if p.Route.Books == "" {
+		return nil, fmt.Errorf("member %d or member %d has no account for cash", p.Payer, p.Payee)
+	}
+	return nil, fmt.Errorf("member %d's payment belongs in %s, for which the agent now has no key", p.Payer, p.Route.Books)
+}
+
 // Prepare tries the payer's key. With one that has been revoked, nothing could prove that a payment was not made.
 func (n *Network) Prepare(ctx context.Context, p Payment) error {
-	if err := n.check(p); err != nil {
-		return Refusal(err.Error())
+	payer, err := n.walletFor(p)
+	if err != nil {
+		return err
 	}
-	payer := n.Wallets[p.Payer]
-	payer.mutex.Lock()
-	defer payer.mutex.Unlock()
+	payer.makeOnce.Do(func() { payer.testing = make(chan struct{}, 1) })
+	select {
+	case payer.testing <- struct{}{}:
+		defer func() { <-payer.testing }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 	if time.Since(payer.tested) < 10*time.Second {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(client.AllowStale(ctx), 30*time.Second)
+	ctx, cancel := context.WithTimeout(client.AllowStale(ctx), questionTimeout)
 	defer cancel()
-	if _, err := n.Client.CashAccount(ctx, *payer.Signer, payer.Account.ID); err != nil {
-		return fmt.Errorf("the key for %v: %w", payer.Account, err)
+	if _, err := n.Ledger.CashAccount(ctx, *payer.Signer, p.Route.From.ID); err != nil {
+		return fmt.Errorf("the key for %v: %w", p.Route.From, err)
 	}
 	payer.tested = time.Now()
 	return nil
 }
 
-func (n *Network) check(p Payment) error {
-	switch {
-	case n.Wallets[p.Payee] == nil:
-		return fmt.Errorf("member %d has no account for cash", p.Payee)
-	case n.Wallets[p.Payer] == nil || n.Wallets[p.Payer].Signer == nil:
-		return fmt.Errorf("member %d has given no key to pay with", p.Payer)
-	}
-	return nil
-}
+func refOf(p Payment) string { return refPrefix + string(p.key()) }
 
 // Pay sends a plain payment, which is tried once.
-func (n *Network) Pay(ctx context.Context, p Payment) error {
-	if err := n.check(p); err != nil { // It had them when the payment started.
-		return err
+func (n *Network) Pay(ctx context.Context, p Payment) (Finding, error) {
+	payer, err := n.walletFor(p)
+	if err != nil {
+		return Finding{}, err
 	}
-	payer := n.Wallets[p.Payer]
-	in := instruction.Instruction{Kind: instruction.Pay, Ref: fmt.Sprintf("%s%x", refPrefix, p.ID[:15]), From: payer.Account, To: n.Wallets[p.Payee].Account,
-		Currency: p.Currency, Amount: p.Amount}
-	outcome, err := settle(ctx, n.Client, &in, *payer.Signer)
+	in := instruction.Instruction{Kind: instruction.Pay, Ref: refOf(p), From: p.Route.From, To: p.Route.To, Currency: p.Currency, Amount: p.Amount}
+	ending, err := n.Ledger.Settle(ctx, &in, *payer.Signer)
 	if used, isUsed := errors.AsType[*client.RefUsedError](err); isUsed && used.Voided() {
-		return Refusal("the payer has voided it")
-	} else if err == nil && outcome != instruction.Settled {
-		return Refusal(outcome.String())
+		return Finding{refused, "the payer has voided it", n.placeOf(used.First)}, nil
 	} else if err != nil {
-		return fmt.Errorf("%s of %v: %w", in.Ref, in.From, err)
+		return Finding{}, fmt.Errorf("%s of %v: %w", in.Ref, in.From, err)
 	}
-	return nil
+	return n.findingOf(ending), nil
 }
 
-// Books are a member's refs.
-func (n *Network) Books() map[uint64]string {
-	books := map[uint64]string{}
-	for member, wallet := range n.Wallets {
-		books[member] = fmt.Sprintf("an account of member %d on the chain %v", wallet.Account.Member, n.Client.ChainID())
+// Find looks up the payment's ref. It counts only if it was used for that amount, and for the seller's account.
+func (n *Network) Find(ctx context.Context, p Payment) (Finding, error) {
+	payer, err := n.walletFor(p)
+	if err != nil {
+		return Finding{}, err
 	}
-	return books
+	ctx, cancel := context.WithTimeout(ctx, questionTimeout)
+	defer cancel()
+	status, err := n.Ledger.Status(ctx, *payer.Signer, refOf(p))
+	if err != nil || status.Receipt == nil {
+		return Finding{}, err
+	}
+	if in := &status.Receipt.Instruction; in.Kind != instruction.Pay || in.To != p.Route.To || in.Currency != p.Currency || in.Amount != p.Amount {
+		return Finding{}, fmt.Errorf("%s of %v has been used for a %v with other terms", refOf(p), p.Route.From, in.Kind)
+	}
+	return n.findingOf(status.Receipt), nil
+}
+
+func (n *Network) findingOf(r *receipt.Receipt) Finding {
+	switch {
+	case r.Outcome == instruction.Settled:
+		return Finding{Stage: paid, At: n.placeOf(r)}
+	case r.Outcome.Ended():
+		return Finding{refused, r.Outcome.String(), n.placeOf(r)}
+	}
+	return Finding{Stage: ordered}
+}
+
+func (n *Network) placeOf(r *receipt.Receipt) place { return place{r.Height, len(n.Ledger.Restarts())} }
+
+// Stands goes by the network's restarts. Of a payment on another network it can learn nothing.
+func (n *Network) Stands(ctx context.Context, p Payment, at place) (bool, error) {
+	if p.Route.Books != n.booksOf(p.Route.From) {
+		return true, nil
+	}
+	if _, err := n.Ledger.Newest(ctx); err != nil { // Only then are all the restarts known.
+		return false, err
+	}
+	return restarts(n.Ledger.Restarts()).keep(at), nil
 }
 
 // Forget does nothing.
-func (*Network) Forget(Payment) {}
+func (*Network) Forget(Payment, bool) error { return nil }
+
+// Doubts are none, since a ledger's answers are clear.
+func (*Network) Doubts() []Doubt { return nil }

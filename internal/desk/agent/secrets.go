@@ -36,10 +36,10 @@ func (s *secrets) hashes(deal instruction.Hash) instruction.Hashes {
 }
 
 // paymentID has the form of a random UUID, as ISO 20022 wants it.
-func (s *secrets) paymentID(deal instruction.Hash) [16]byte {
+func (s *secrets) paymentID(deal instruction.Hash) string {
 	id := s.of(deal, namesPayment)
 	id[6], id[8] = id[6]&0x0f|0x40, id[8]&0x3f|0x80
-	return [16]byte(id[:])
+	return id.String()[:32]
 }
 
 // refPrefix begins the refs that the agent chooses, on either network.
@@ -69,27 +69,4 @@ func (a *Agent) serveHashes(w http.ResponseWriter, request *http.Request) {
 	}
 	w.Header().Set("Content-Type", "application/json")
 	_ = json.NewEncoder(w).Encode(hashes) // The caller has gone.
-}
-
-func (a *Agent) serveHealth(w http.ResponseWriter, _ *http.Request) {
-	var health struct {
-		Working   bool `json:"working"`
-		Open      int  `json:"open"`
-		Overdue   int  `json:"overdue"`
-		Undecided int  `json:"undecided"`
-	}
-	a.mutex.Lock()
-	health.Working, health.Open = a.isWorking, len(a.locks)
-	for _, l := range a.locks {
-		if l.isOverdue.Load() && l.isUndecided.Load() {
-			health.Undecided++
-		} else if l.isOverdue.Load() {
-			health.Overdue++
-		}
-	}
-	a.mutex.Unlock()
-	if w.Header().Set("Content-Type", "application/json"); !health.Working || health.Overdue+health.Undecided > 0 {
-		w.WriteHeader(http.StatusServiceUnavailable)
-	}
-	_ = json.NewEncoder(w).Encode(health) // The caller has gone.
 }

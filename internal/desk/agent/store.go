@@ -11,20 +11,29 @@ import (
 	"path/filepath"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
-	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/keyfile"
+	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
 	"github.com/tidewater-clearing/tidewater/internal/storage/durable"
 	"github.com/tidewater-clearing/tidewater/internal/storage/filelock"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
-// The seed can't be made again. The progress only spares reading the whole history, and any older copy of it is as good.
-const seedName, progressName, booksName = "secrets.key", "progress.json", "books.json"
+const (
+	// The seed and the log can't be made again.
+	seedName, logName = "secrets.key", "payments.log"
+	// The progress only spares reading the whole history, and any older copy of it is as good.
+	progressName = "progress.json"
+	// booksName marks a directory of release 0.3, which had no log.
+	booksName = "books.json"
+	// idleHeights is how many blocks with nothing for the agent pass before the progress is saved all the same.
+	idleHeights = 1024
+)
 
 // A store is the agent's directory.
 type store struct {
 	turn *os.File
-	// saved is the cursor's number in the progress on disk.
-	saved uint64
+	// saved is the cursor in the progress on disk.
+	saved receipt.Cursor
 }
 
 type progress struct {
@@ -35,50 +44,125 @@ type progress struct {
 }
 
 type savedLock struct {
-	Body       []byte
+	steps
+	// HasStarted is all that release 0.3 kept of a lock's steps.
 	HasStarted bool
 }
 
-func (a *Agent) load() error {
-	if err := durable.MakeDirectory(a.Directory); err != nil {
-		return err
-	}
-	turn, err := os.OpenFile(filepath.Join(a.Directory, "lock"), os.O_CREATE|os.O_RDWR, 0o600)
-	if err != nil {
-		return err
-	}
-	if a.store = (&store{turn: turn}); filelock.TryLock(turn) != nil {
-		err = fmt.Errorf("another agent is running in %s", a.Directory)
-	} else if err = a.loadProgress(); err == nil {
-		err = a.loadSeed()
-	}
-	if err != nil {
-		turn.Close()
-	}
-	return err
+func (a *Agent) path(names ...string) string {
+	return filepath.Join(a.Directory, filepath.Join(names...))
 }
 
-func (a *Agent) loadSeed() error {
-	path := filepath.Join(a.Directory, seedName)
-	a.secrets.chain = a.Network.ChainID()
-	text, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) && a.next != (receipt.Cursor{}) {
-		return fmt.Errorf("%s is missing: restore it, or start in an empty directory, and have no secret of the open locks", path)
-	} else if errors.Is(err, fs.ErrNotExist) {
-		rand.Read(a.secrets.seed[:])
-		a.Log.Warn("back up the new secrets", "file", path)
-		return durable.WriteFile(path, []byte(a.secrets.seed.String()+"\n"))
-	} else if err != nil {
+// takeTurn locks a file for this process.
+func takeTurn(path string) (*os.File, error) {
+	turn, err := os.OpenFile(path, os.O_CREATE|os.O_RDWR, 0o600)
+	if err == nil && filelock.TryLock(turn) != nil {
+		return nil, errors.Join(fmt.Errorf("another agent is running in %s", filepath.Dir(path)), turn.Close())
+	}
+	return turn, err
+}
+
+func (a *Agent) load() error {
+	if err := durable.MakeDirectory(a.path(decidedName)); err != nil {
 		return err
 	}
-	if err := a.secrets.seed.UnmarshalText(bytes.TrimSpace(text)); err != nil {
-		return fmt.Errorf("%s: %w", path, err)
+	turn, err := takeTurn(a.path("lock"))
+	if err != nil {
+		return err
+	}
+	a.store, a.secrets.chain = &store{turn: turn}, a.Network.ChainID()
+	if a.payments, err = openPaymentLog(a.path(logName)); err != nil {
+		return errors.Join(err, turn.Close())
+	}
+	if err = a.loadFiles(); err != nil {
+		return errors.Join(err, a.Close())
 	}
 	return nil
 }
 
+func (a *Agent) loadFiles() error {
+	if h := a.payments.heading; h != nil {
+		if err := a.checkOwner(h.Chain, h.Member); err != nil {
+			return err
+		}
+	}
+	path := a.path(seedName)
+	text, err := keyfile.Read(path)
+	isNew := errors.Is(err, fs.ErrNotExist)
+	if isNew {
+		rand.Read(a.secrets.seed[:])
+	} else if err != nil {
+		return err
+	} else if err := a.secrets.seed.UnmarshalText(bytes.TrimSpace(text)); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	if err := a.loadProgress(); err != nil {
+		return err
+	}
+	if isNew && (a.next != (receipt.Cursor{}) || len(a.payments.entries) > 0) {
+		return fmt.Errorf("%s is missing: restore it, or start in an empty directory, and have no secret of the open locks", path)
+	}
+	if err := a.headLog(isNew); err != nil || !isNew {
+		return err
+	}
+	a.Log.Warn("back up the new secrets", "file", path)
+	return durable.WriteFile(path, []byte(a.secrets.seed.String()+"\n"))
+}
+
+func (a *Agent) checkOwner(chain genesis.Hash, member uint64) error {
+	if chain != a.secrets.chain || member != a.Signer.Member {
+		return fmt.Errorf("%s is that of member %d on the chain %v", a.Directory, member, chain)
+	}
+	return nil
+}
+
+// headLog gives the log a new heading, unless it is the very file that the last run wrote, whole and for these secrets.
+func (a *Agent) headLog(hasNewSecrets bool) error {
+	identity, err := disk.OS{}.Identify(a.path(logName))
+	if err != nil {
+		return err
+	}
+	books, err := a.readBooks()
+	if err != nil {
+		return err
+	}
+	last, next := a.payments.heading, heading{Chain: a.secrets.chain, Member: a.Signer.Member, Seed: a.secrets.seed.Hash(), File: identity, Damaged: a.payments.damaged}
+	isWhole := last != nil && last.Seed == next.Seed && last.File.Matches(identity) && last.Damaged == next.Damaged
+	first := line{Heading: &next}
+	switch {
+	case hasNewSecrets:
+		next.Gap = gap{HoldsOlder: true, HasNewSecrets: true}
+	case books != nil && (last == nil && next.Damaged == 0 || isWhole && (last.Gap.HasNewSecrets || !last.Gap.HoldsOlder)):
+		next.Gap = gap{Restarts: a.next.Restarts, Books: books}
+	case isWhole && books == nil:
+		return nil
+	default:
+		a.Log.Warn("the log of payments is missing, damaged or a copy, so no older lock is paid for without your word", "file", a.path(logName))
+		next.Gap, first.IsLoss = gap{HoldsOlder: true}, true
+		if err := a.dropOldDecisions(); err != nil {
+			return err
+		}
+	}
+	if err := a.payments.add(first); err != nil || books == nil {
+		return err
+	}
+	return errors.Join(os.Remove(a.path(booksName)), durable.Sync(a.Directory))
+}
+
+// readBooks returns nil unless release 0.3 was the last to run.
+func (a *Agent) readBooks() (books map[uint64]string, _ error) {
+	text, err := os.ReadFile(a.path(booksName))
+	if err == nil {
+		err = json.Unmarshal(text, &books)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s: %w", a.path(booksName), err)
+	}
+	return books, nil
+}
+
 func (a *Agent) loadProgress() error {
-	path, saved := filepath.Join(a.Directory, progressName), progress{}
+	path, saved := a.path(progressName), progress{}
 	text, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -87,57 +171,39 @@ func (a *Agent) loadProgress() error {
 	}
 	err = json.Unmarshal(text, &saved)
 	for i := 0; i < len(saved.Locks) && err == nil; i++ {
-		var side instruction.Instruction
-		if err = side.ParseBody(saved.Locks[i].Body); err == nil && side.Lock == nil {
-			err = errors.New("a trade has no lock")
+		s := saved.Locks[i].steps
+		if s.Locked == (place{}) { // Release 0.3 didn't note where.
+			if s.Locked = (place{1, saved.Next.Restarts}); saved.Locks[i].HasStarted {
+				s.Started = s.Locked
+			}
 		}
-		a.locks[side.RefKey()] = newLock(saved.Locks[i].Body, saved.Locks[i].HasStarted)
+		var l *lock
+		if l, err = a.newLock(s); err == nil {
+			a.locks[l.side.RefKey()] = l
+		}
 	}
 	if err != nil {
 		return fmt.Errorf("%s is damaged; delete it, and the history is read again: %w", path, err)
 	}
-	if saved.Chain != a.Network.ChainID() || saved.Member != a.Signer.Member {
-		return fmt.Errorf("%s is that of member %d on the chain %v", a.Directory, saved.Member, saved.Chain)
-	}
-	a.next, a.store.saved = saved.Next, saved.Next.Number
-	return nil
+	a.next, a.store.saved = saved.Next, saved.Next
+	return a.checkOwner(saved.Chain, saved.Member)
 }
 
 func (a *Agent) save() error {
 	a.mutex.Lock()
-	now := progress{Chain: a.secrets.chain, Member: a.Signer.Member, Next: a.next}
+	now, saved := progress{Chain: a.secrets.chain, Member: a.Signer.Member, Next: a.next}, a.store.saved
 	for _, l := range a.locks {
-		now.Locks = append(now.Locks, savedLock{l.body, l.hasStarted})
+		now.Locks = append(now.Locks, savedLock{l.steps, l.hasStarted()})
 	}
 	a.mutex.Unlock()
-	if now.Next.Number == a.store.saved {
+	end := a.payments.gap().End
+	if now.Next.Number == saved.Number && now.Next.Restarts == saved.Restarts && now.Next.Height < saved.Height+idleHeights && (saved.Height >= end || now.Next.Height < end) {
 		return nil
 	}
 	text, _ := json.Marshal(now) // Nothing in it can fail to encode.
-	if err := durable.WriteFile(filepath.Join(a.Directory, progressName), text); err != nil {
+	if err := durable.WriteFile(a.path(progressName), text); err != nil {
 		return err
 	}
-	a.store.saved = now.Next.Number
+	a.store.saved = now.Next
 	return nil
 }
-
-// keepToBooks fails if a payment that has started would now be made elsewhere.
-func (a *Agent) keepToBooks() error {
-	path, now, before := filepath.Join(a.Directory, booksName), a.Connector.Books(), map[uint64]string{}
-	text, err := os.ReadFile(path)
-	if err == nil {
-		err = json.Unmarshal(text, &before)
-	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%s: %w", path, err)
-	}
-	for _, l := range a.locks {
-		if payer := l.side.To.Member; l.hasStarted && before[payer] != "" && before[payer] != now[payer] {
-			return fmt.Errorf("a payment of member %d's has started in %s: keep to that until the trade %s has ended", payer, before[payer], l.side.Ref)
-		}
-	}
-	text, _ = json.Marshal(now) // Nothing in it can fail to encode.
-	return durable.WriteFile(path, text)
-}
-
-func (s *store) close() error { return s.turn.Close() }

@@ -5,145 +5,244 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"sync/atomic"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/instruction"
-	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
-// A lock is an open one that names the agent.
-type lock struct {
-	// side is the seller's, and body its encoding.
-	side instruction.Instruction
-	body []byte
-	// hasStarted says that the history has shown it as being paid.
-	hasStarted bool
-	stop       func()
-	// isOverdue says that the agent's patience with it is over, and isUndecided that it can't tell what became of its payment.
-	isOverdue, isUndecided atomic.Bool
-}
-
-func newLock(body []byte, hasStarted bool) *lock {
-	l := &lock{body: body, hasStarted: hasStarted, stop: func() {}}
-	_ = l.side.ParseBody(body) // It has parsed before.
-	return l
-}
-
-// A worker takes one lock to its end.
+// A worker takes one lock to its end. It keeps next to nothing: each step follows from the log and the ledger, so that a step
+// after a crash is like any other.
 type worker struct {
 	*Agent
 	*lock
-	wasStarted bool
-	log        *slog.Logger
+	log *slog.Logger
+	// sawStart says that it has the receipt of the start, which the feed may have yet to show.
+	sawStart bool
+	// isDone says that the ledger no longer has the lock.
+	isDone bool
 }
+
+// longestPause is between two tries. It bounds how long an answer about a payment that is in doubt lies unread.
+const longestPause = 15 * time.Second
 
 func (w *worker) run(ctx context.Context) {
-	defer time.AfterFunc(w.Patience, w.complain).Stop()
-	deal, terms := w.side.Deal(), w.side.Lock
-	payment := Payment{w.secrets.paymentID(deal), w.side.To.Member, w.side.From.Member, terms.Currency, terms.Amount, w.side.Schedule.Matching.CommonRef}
-	if why := w.begin(ctx, deal, payment); ctx.Err() != nil {
-		return
-	} else if why != nil {
-		w.log.Warn("declining to pay", "why", why)
-		w.end(ctx, instruction.Instruction{Kind: instruction.Cancel})
-		return
+	said := ""
+	for wait := time.Second; !w.isDone && ctx.Err() == nil; {
+		try, wake := context.WithCancel(ctx)
+		w.change(func() { w.wake = wake })
+		if err := w.step(try); err != nil && !errors.Is(err, errOvertaken) && try.Err() == nil {
+			if err.Error() != said {
+				said = err.Error()
+				w.log.Warn("the lock stays for now", "why", err)
+			}
+			pause(try, wait)
+			wait = min(2*wait, longestPause)
+		}
+		wake()
 	}
-	w.isUndecided.Store(true)
-	refusal := w.persist(ctx, "can't tell whether it has been paid, so neither secret is revealed", func() error { return w.Connector.Pay(ctx, payment) })
-	if ctx.Err() != nil {
-		return
-	}
-	w.isUndecided.Store(false)
-	secret := w.secrets.of(deal, delivers)
-	if refusal != nil {
-		w.log.Warn("not paid", "why", refusal)
-		secret = w.secrets.of(deal, returns)
-	}
-	w.end(ctx, instruction.Instruction{Kind: instruction.Unlock, Secret: &secret})
 }
 
-// begin returns nil once the ledger has taken the agent's word that it pays for this very lock.
-func (w *worker) begin(ctx context.Context, deal instruction.Hash, payment Payment) error {
-	if w.side.Lock.Hashes != w.secrets.hashes(deal) {
-		return Refusal("the hashes are not this agent's for these terms")
+func (w *worker) await(d Doubt) { w.change(func() { w.doubt = d }) }
+
+// step takes the next one. It returns nil if there may be another to take at once.
+func (w *worker) step(ctx context.Context) error {
+	var isStarted, isCovered, isSecond, isOtherStarted bool
+	g := w.payments.gap()
+	w.change(func() {
+		isStarted, isCovered = w.sawStart || w.hasStarted(), g.covers(w.lock, w.restarts)
+		if w.isOwn {
+			first := w.deals[w.payment.key()]
+			isSecond = len(first) == 0 || first[0] != w.lock
+			isOtherStarted = isSecond && len(first) > 0 && first[0].hasStarted()
+		}
+	})
+	last, delivered := w.payments.find(w.payment.key())
+	if err := w.payments.sync(); err != nil {
+		return err
 	}
-	if !w.wasStarted {
-		if err := w.persist(ctx, "the payment is not ready", func() error { return w.Connector.Prepare(ctx, payment) }); err != nil {
+	var e entry
+	if last != nil {
+		e = *last
+	}
+	switch isUnknown := last == nil || e.IsStale; {
+	case !w.isOwn && (isStarted || isCovered):
+		w.await(otherSecrets)
+		return errors.New(otherSecrets.Why)
+	case !w.isOwn:
+		return w.decline(ctx, "the hashes are not this agent's for these terms")
+	case isOtherStarted || w.restarts.keep(delivered) || e.Stage == closed:
+		return w.decline(ctx, usedHashes)
+	case isSecond:
+		return errors.New("an earlier lock has the same hashes")
+	case e.Stage == refused && !isStarted:
+		return w.decline(ctx, "its payment has been refused")
+	case isUnknown && (isStarted || e.Stage == ordered):
+		return w.search(ctx, last, lostPayment)
+	case isUnknown && isCovered:
+		return w.search(ctx, last, olderLock)
+	case e.Stage.mayHaveMoved() && !isStarted:
+		return w.startAgain(ctx, last)
+	case e.Stage == ordered:
+		return w.pay(ctx, last)
+	case e.Stage.isFinal():
+		return w.reveal(ctx, last)
+	}
+	return w.begin(ctx, last, isStarted)
+}
+
+const usedHashes = "the hashes have been used for another trade"
+
+// begin takes a payment that is known not to have been ordered up to its order.
+func (w *worker) begin(ctx context.Context, last *entry, isStarted bool) (err error) {
+	w.await(stillOpen)
+	next := entry{Payment: w.dated(w.payment), Finding: Finding{Stage: prepared}}
+	if isStarted && last.Stage == prepared {
+		w.await(notOrdered)
+		next.Route = last.Route
+	} else if next.Route, err = w.Connector.Route(next.Payment); err != nil && isStarted {
+		w.await(notOrdered)
+		return err
+	} else if err != nil {
+		return w.decline(ctx, err.Error())
+	}
+	if err := w.Connector.Prepare(ctx, next.Payment); err != nil {
+		return err
+	}
+	if last == nil || *last != next {
+		if last, err = w.payments.replace(last, next); err != nil {
 			return err
 		}
 	}
-	return w.persist(ctx, "the payment has yet to start", func() error {
-		outcome, err := w.send(ctx, instruction.Instruction{Kind: instruction.StartPayment, Ref: w.secrets.startRef(deal)})
+	if !isStarted {
+		outcome, err := w.send(ctx, instruction.Instruction{Kind: instruction.StartPayment, Ref: w.secrets.startRef(w.side.Deal())})
 		if _, isUsed := errors.AsType[*client.RefUsedError](err); isUsed {
-			return Refusal("the hashes have been used for another trade")
-		} else if err == nil && outcome != instruction.Settled {
-			w.Connector.Forget(payment)
-			return Refusal(outcome.String())
+			return w.decline(ctx, usedHashes)
+		} else if err != nil {
+			return err
+		} else if outcome != instruction.Settled {
+			return w.decline(ctx, outcome.String())
 		}
-		return err
-	})
+		w.sawStart = true
+	}
+	next.Stage = ordered
+	_, err = w.payments.replace(last, next)
+	return err
 }
 
-// end sends a request until the trade has ended. One may be refused for a while, as when the bond is being repaid.
-func (w *worker) end(ctx context.Context, request instruction.Instruction) {
-	_ = w.persist(ctx, "the lock stays for now", func() error {
+// startAgain is for a payment whose start a restart has undone. A refusal says nothing of the money, so it is sent until it
+// settles. The first try uses up the ref that keeps a second lock from starting.
+func (w *worker) startAgain(ctx context.Context, last *entry) error {
+	w.await(notStarted)
+	outcome, err := w.send(ctx, instruction.Instruction{Kind: instruction.StartPayment, Ref: w.secrets.startRef(w.side.Deal())})
+	used, isUsed := errors.AsType[*client.RefUsedError](err)
+	if isUsed && used.First.Outcome == instruction.Settled && !used.Voided() {
+		return w.decline(ctx, usedHashes)
+	} else if isUsed || err == nil && outcome != instruction.Settled {
+		outcome, err = w.send(ctx, instruction.Instruction{Kind: instruction.StartPayment})
+	}
+	if w.sawStart = err == nil && outcome == instruction.Settled; w.sawStart || err != nil {
+		return err
+	}
+	if last.Stage == ordered { // If it has been refused meanwhile, the lock needs no start.
+		if found, err := w.Connector.Find(ctx, last.Payment); err == nil && found.Stage.isFinal() {
+			return w.enter(last, found)
+		}
+	}
+	return fmt.Errorf("the start of its payment is refused: %v", outcome)
+}
+
+// search looks in the other system for a payment of which the log may lack the last word.
+func (w *worker) search(ctx context.Context, last *entry, d Doubt) error {
+	w.await(d)
+	next := entry{Payment: w.dated(w.payment), IsStale: true}
+	if last != nil && last.Route != (Route{}) {
+		next = *last
+	} else {
+		next.Route, _ = w.Connector.Route(next.Payment) // An answer may name it all the same.
+	}
+	found, err := w.Connector.Find(ctx, next.Payment)
+	if err != nil || found.Stage == "" || found.Stage == next.Stage {
+		return errors.Join(errors.New(d.Why), err)
+	}
+	next.Finding, next.IsStale = found, !found.Stage.isFinal()
+	_, err = w.payments.replace(last, next)
+	return err
+}
+
+func (w *worker) pay(ctx context.Context, last *entry) error {
+	w.await(unanswered)
+	found, err := w.Connector.Pay(ctx, last.Payment)
+	if err != nil {
+		return fmt.Errorf("%s: %w", unanswered.Why, err)
+	}
+	return w.enter(last, found)
+}
+
+// enter logs what the other system has said of a payment.
+func (a *Agent) enter(last *entry, found Finding) error {
+	next := *last
+	next.Finding, next.IsStale, next.IsUndone = found, false, last.IsUndone && found.Stage != paid
+	_, err := a.payments.replace(last, next)
+	return err
+}
+
+func (w *worker) reveal(ctx context.Context, last *entry) error {
+	w.await(stillOpen)
+	purpose := returns
+	if last.Stage == refused {
+		w.log.Warn("not paid", "why", last.Why)
+	} else if hasChanged, err := w.recheck(ctx, last); hasChanged || err != nil {
+		return err
+	} else {
+		purpose = delivers
+	}
+	secret := w.secrets.of(w.side.Deal(), purpose)
+	return w.end(ctx, instruction.Instruction{Kind: instruction.Unlock, Secret: &secret})
+}
+
+// decline cancels a lock for which nothing has been paid. It reveals no secret.
+func (w *worker) decline(ctx context.Context, why string) error {
+	w.await(stillOpen)
+	w.log.Warn("declining to pay", "why", why)
+	err := w.end(ctx, instruction.Instruction{Kind: instruction.Cancel})
+	var isAlone bool
+	w.change(func() { first := w.deals[w.payment.key()]; isAlone = len(first) > 0 && first[0] == w.lock })
+	if e, _ := w.payments.find(w.payment.key()); isAlone && e != nil && e.Stage == prepared {
+		_ = w.Connector.Forget(e.Payment, false) // What stays is never sent.
+	}
+	return err
+}
+
+// end sends a request that ends the trade. It may be refused for a while, as when the bond is being repaid.
+func (w *worker) end(ctx context.Context, request instruction.Instruction) error {
+	switch outcome, err := w.send(ctx, request); {
+	case err != nil:
+		return err
+	case outcome == instruction.Settled:
+		w.isDone = true
+		return nil
+	case outcome == instruction.IsLocked:
+		w.await(startedByHand)
+		return errors.New(startedByHand.Why)
+	default: // If the trade is not open, the feed will say so.
+		return errors.New(outcome.String())
+	}
+}
+
+// send gives a request a new ref, unless it has one.
+func (w *worker) send(ctx context.Context, request instruction.Instruction) (instruction.Outcome, error) {
+	if request.Ref == "" {
 		ref, err := w.Network.NewRef(ctx)
 		if err != nil {
-			return err
+			return 0, err
 		}
 		request.Ref = w.Signer.OwnRef(ref)
-		switch outcome, err := w.send(ctx, request); {
-		case err != nil || outcome == instruction.Settled || outcome == instruction.NotOpen || outcome == instruction.NothingToCancel:
-			return err
-		case outcome == instruction.IsLocked:
-			w.isUndecided.Store(true)
-			return errors.New("it is being paid, and not by these secrets: restore those, or have the seller deliver")
-		default:
-			return errors.New(outcome.String())
-		}
-	})
-}
-
-// persist tries until it gets nil or a Refusal, or ctx ends.
-func (w *worker) persist(ctx context.Context, meanwhile string, try func() error) error {
-	for wait := time.Second; ; wait = min(2*wait, time.Minute) {
-		err := try()
-		if _, isRefusal := errors.AsType[Refusal](err); err == nil || isRefusal || ctx.Err() != nil {
-			return err
-		}
-		if w.log.Warn(meanwhile, "why", err); !pause(ctx, wait) {
-			return ctx.Err()
-		}
 	}
-}
-
-func (w *worker) complain() {
-	if w.isOverdue.Store(true); w.isUndecided.Load() {
-		w.log.Error("can't tell whether it has been paid, so neither secret is revealed", "payment", fmt.Sprintf("%x", w.secrets.paymentID(w.side.Deal())))
-	} else {
-		w.log.Error("the lock is still open")
-	}
-}
-
-func (w *worker) send(ctx context.Context, request instruction.Instruction) (instruction.Outcome, error) {
 	request.By, request.Target, request.TargetSender = w.Signer.Member, w.side.Ref, &w.side.From.Member
-	return settle(ctx, w.Network, &request, w.Signer)
-}
-
-// settle is Client.Transfer, but shares a signature with the signer's other instructions.
-func settle(ctx context.Context, network *client.Client, in *instruction.Instruction, signer instruction.Signer) (outcome instruction.Outcome, _ error) {
-	done := make(chan error, 1)
-	note := func(ending *receipt.Ending, err error) {
-		if err == nil {
-			outcome = ending.Outcome
-		}
-		done <- err
-	}
-	if err := network.Submit(ctx, in, note, client.SignWith(signer)); err != nil {
+	ending, err := w.Network.Settle(ctx, &request, w.Signer)
+	if err != nil {
 		return 0, err
 	}
-	err := <-done
-	return outcome, err
+	return ending.Outcome, nil
 }

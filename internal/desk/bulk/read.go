@@ -130,7 +130,7 @@ func fieldsOf(row *csvfile.Row) map[string]string {
 			text = amountOf(row, column, "outside_currency")
 		case "trade_date", drafts.SettlementDate, drafts.RecordDate, drafts.ClosingDate, "maturity", "date", "give_up":
 			text = row.Date(column)
-		case "wait", "hold", "partial", "unsolicited", "no_claims", "link_colleague", "closing_leg":
+		case "wait", "hold", "partial", "unsolicited", "no_claims", "link_colleague", "closing_leg", "unpaid":
 			isSet := row.Bool(column)
 			if !isSet && !countsIfFalse(column, row.Trimmed("kind")) {
 				continue // A spreadsheet may say FALSE on every line, whatever its kind.

@@ -83,6 +83,9 @@ func (d *Draft) MarshalJSON() ([]byte, error) {
 	for _, field := range receipt.Describe(&d.Instruction) {
 		file.Terms[field.Name] = field.Value
 	}
+	if d.Kind == instruction.Unlock && d.Secret == nil {
+		file.Terms[unpaidName] = "true"
+	}
 	for _, signature := range d.Signatures {
 		key := genesis.Key(d.keys[keyName{signature.Member, signature.KeyVersion}])
 		file.Signatures = append(file.Signatures, draftSignature{signature.Member, signature.KeyVersion, signature.SignedAt, hex.EncodeToString(signature.Bytes[:]), key, signature.Ref, signature.Checked})

@@ -22,7 +22,7 @@ import (
 // may have that column.
 var Names = slices.Concat([]string{"ref", "stamp", "kind", "sender", "from_member", "from_account", "to_member", "to_account",
 	"isin", "quantity", "currency", "amount", "target", "subject", "key", "bic", "version", "serial", "role", "asset", "amendment", "unsolicited", "record", "target_sender", "closing_leg",
-	"other_operators", "maturity", "minimum", "multiple", "face_decimals", "date", "dvp_cutoff", "fop_cutoff", "cutoff_zone", "secret"}, lockNames, scheduleNames, userNames)
+	"other_operators", "maturity", "minimum", "multiple", "face_decimals", "date", "dvp_cutoff", "fop_cutoff", "cutoff_zone", "secret", unpaidName}, lockNames, scheduleNames, userNames)
 
 // Parse returns a valid, unsigned instruction. An empty field is an absent one. A transfer's sender follows from its
 // accounts. A kind that names its sender in By takes it from the field called sender, or from the sender argument if
@@ -52,6 +52,7 @@ func Parse(fields map[string]string, sender uint64, expiry int64) (instruction.I
 	} else if fields["sender"] != "" && sender != in.Sender() {
 		r.fail("sender", "this %v is sent by member %d", kind, in.Sender())
 	}
+	r.unpaid(&in)
 	r.compare(&in)
 	if r.err != nil {
 		return in, r.err
@@ -149,6 +150,9 @@ func (r *reader) role(kind instruction.Kind) instruction.Role {
 func (r *reader) compare(in *instruction.Instruction) {
 	unused := maps.Clone(r.fields)
 	delete(unused, "stamp")
+	if in.Kind == instruction.Unlock || unused[unpaidName] == "false" {
+		delete(unused, unpaidName)
+	}
 	for _, field := range receipt.Describe(in) {
 		if r.fields[field.Name] == "" && field.Name != "sender" && field.Name != "unsolicited" {
 			r.fail(field.Name, "missing")

@@ -28,6 +28,21 @@ func (r *reader) secret() (s *instruction.Secret) {
 	return s
 }
 
+// unpaidName is the field by which an UNLOCK gives the bonds away. A secret that is merely missing must not do that.
+const unpaidName = "unpaid"
+
+func (r *reader) unpaid(in *instruction.Instruction) {
+	if in.Kind != instruction.Unlock {
+		return
+	}
+	switch in.Unpaid = r.flag(unpaidName); {
+	case in.Unpaid && in.Secret != nil:
+		r.fail(unpaidName, "can't go with a secret")
+	case !in.Unpaid && in.Secret == nil:
+		r.fail("secret", "missing; to deliver the bonds whether or not they have been paid for, set %s to true", unpaidName)
+	}
+}
+
 func (r *reader) hexadecimal(name string, into encoding.TextUnmarshaler) {
 	if err := into.UnmarshalText([]byte(r.fields[name])); err != nil && r.fields[name] != "" {
 		r.fail(name, "%v", err)

@@ -95,6 +95,7 @@ func TestAMessageInstructsALockOnceItsAgentGivesTheHashes(t *testing.T) {
 func TestALockThatCannotBeHonouredIsRejected(t *testing.T) {
 	for code, all := range map[string][][]string{
 		"CASH": {{"FREE", "APMT"}, {"<Id>3<", "<Id>2<"}, {"<Id>3<", "<Id>0<"}, {"<Intrmy>", "<Cdtr><Id><BICFI>BANKZZ22</BICFI></Id></Cdtr>$0"},
+			{"Intrmy>(.*)</Intrmy", "DbtrAgt>$1</DbtrAgt"}, {"Intrmy>(.*)</Intrmy", "CdtrAgt>$1</CdtrAgt", "<SttlmAmt>.*</SttlmAmt>", ""}, // Bug 1425.
 			{"<PrtlSttlmInd>", "<SttlmTxCond><Cd>DLWM</Cd></SttlmTxCond>$0"}},
 		"IIND": {{"<CmonId>DEAL-77</CmonId>", ""}},
 		"SAFE": {{"M002ZZ22", "M001ZZ22"}},

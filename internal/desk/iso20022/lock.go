@@ -12,6 +12,7 @@ func (r *reader) readLock() {
 	parties := r.body.at("CshPties")
 	named := parties.at("Intrmy")
 	if named == nil {
+		r.checkNamesNoAgent(parties)
 		return
 	}
 	agent, isMember := r.find(named)
@@ -33,6 +34,17 @@ func (r *reader) readLock() {
 	default:
 		currency, amount := r.readAmount()
 		r.in.Lock = &instruction.Lock{Agent: agent.Member, Currency: currency, Amount: amount}
+	}
+}
+
+// checkNamesNoAgent refuses a free trade that names an agent as an allegement does. With no lock it would give the bonds away.
+func (r *reader) checkNamesNoAgent(parties *element) {
+	for _, party := range parties.parts() {
+		third, isMember := r.find(party)
+		isThird := isMember && third.Member != r.in.From.Member && third.Member != r.in.To.Member
+		if r.free && isThird && (r.body.has("SttlmAmt") || r.AgentURL(third) != "") {
+			r.fail("CASH", "CshPties/%s is %v, a third member. If it is the agent of an outside payment, name it as CshPties/Intrmy. If none is due, leave it out.", party.name, third)
+		}
 	}
 }
 

@@ -61,7 +61,7 @@ interface Fields {
   termsHash: Uint8Array;
   /** Only for a trade that is paid outside the ledger. */
   lock: Lock;
-  /** Of 32 bytes. An UNLOCK without one is the seller's, and delivers the bonds unpaid. */
+  /** Of 32 bytes. An UNLOCK without one is the seller's, delivers the bonds unpaid, and needs `unpaid` in its draft. */
   secret: Uint8Array;
 }
 
@@ -439,9 +439,16 @@ export function madeUpAt(ref: string): bigint {
 }
 
 /** A Draft is an instruction that may lack signatures. It expires after a day, unless it says otherwise. */
-export type Draft = Pick<Instruction, "terms"> & Partial<Instruction>;
+export type Draft = Pick<Instruction, "terms"> & Partial<Instruction> & {
+  /** Says that an UNLOCK is meant to have no secret, and so to deliver the bonds whether or not they are paid for. */
+  unpaid?: boolean;
+};
 
-export const checkDraft = (draft: Draft): void => checkNames(draft, "a draft", ["terms", "checked", "expiry", "signatures"]);
+export function checkDraft(draft: Draft): void {
+  checkNames(draft, "a draft", ["terms", "checked", "expiry", "signatures", "unpaid"]);
+  const waivesPayment = draft.terms?.kind === "UNLOCK" && !hasExtra(draft.terms);
+  check(draft.unpaid === true ? waivesPayment : !waivesPayment || Boolean(draft.signatures?.length), "an UNLOCK needs either a secret, or unpaid: true in its draft, and no other kind has that");
+}
 
 /** copyOf gives exactly the terms that would be signed now, whatever kind of objects hold them: proxies, classes with getters, or heirs of defaults. */
 function copyOf(terms: Terms): Terms {

@@ -34,7 +34,7 @@ export async function askAgent(url: string, trade: { from: Account; to: Account;
   const { from, to, securities, commonRef } = trade;
   const accounts = [from, to].flatMap(({ member, account }) => [varint(member), sized(account)]);
   const deal = sha256(join(["tidewater deal 1\0", ...accounts, sized(securities.isin), varint(securities.quantity), sized(commonRef), writePayment(payment)]));
-  const response = await fetch(`${url.replace(/\/$/, "")}/hashes`, { method: "POST", body: JSON.stringify([toHex(deal)]), signal });
+  const response = await fetch(`${url.replace(/\/$/, "")}/hashes`, { method: "POST", body: JSON.stringify([toHex(deal)]), signal, redirect: "error" });
   check(response.ok, `the agent says ${response.status}`);
   const [hashes] = (await response.json()) as Record<string, string>[];
   return { ...payment, deliverHash: fromHex(hashes.deliver_hash, "deliver_hash"), returnHash: fromHex(hashes.return_hash, "return_hash") };

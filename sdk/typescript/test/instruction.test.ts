@@ -186,3 +186,9 @@ test("a promise is not taken for the start of a feed, or for no options", async 
   await assert.rejects(client.feed(signer(5n), promise).next(), Invalid);
   await assert.rejects(client.transfer(terms, [signer(5n), signer(2n)], signal as any), Invalid);
 });
+test("an UNLOCK gives bonds away only if its draft says so", async () => {
+  const unlock = { kind: "UNLOCK", ref: "U-1", by: 5n, target: "S-1" } as const;
+  for (const secret of [{}, { secret: undefined }]) await assert.rejects(sign(chainId, { terms: { ...unlock, ...secret }, expiry }, signer(5n)), /either a secret/);
+  await assert.rejects(sign(chainId, { terms: { ...unlock, secret: new Uint8Array(32) }, unpaid: true, expiry }, signer(5n)), /either a secret/);
+  assert.deepEqual((await sign(chainId, { terms: unlock, unpaid: true, expiry }, signer(5n))).terms, unlock);
+});

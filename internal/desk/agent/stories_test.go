@@ -1,0 +1,231 @@
+package agent
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+)
+
+// inBothWays plays a story with each connector. The office itself fails it if a deal is paid twice, or bonds go the wrong way.
+func inBothWays(t *testing.T, play func(*office)) {
+	for _, byMessages := range []bool{false, true} {
+		inOffice(t, 0, func(o *office) {
+			o.byMessages = byMessages
+			o.start()
+			o.wait(time.Second)
+			play(o)
+		})
+	}
+}
+
+// work lets the agent and the bank do all that they can.
+func (o *office) work() {
+	o.start()
+	o.wait(longestPause + 3*time.Second)
+	o.takeOrders()
+	o.decideOrders()
+	o.wait(longestPause + 3*time.Second)
+}
+
+func (o *office) expect(d *deal, step instruction.Outcome, payments int) {
+	o.Helper()
+	if made, _, _ := o.fateOf(d); o.locksOf(d)[step] != 1 || made != payments {
+		o.Fatalf("%s has been paid %d times, and is %v", d.side.Ref, made, o.locksOf(d))
+	}
+}
+
+func (o *office) expectNamed(d *deal, as Doubt) {
+	if o.Helper(); !o.isNamed(d, as) {
+		_, doubts := o.doubts()
+		o.Fatalf("%s is not named for %q, among %v", d.side.Ref, as.Why, doubts)
+	}
+}
+
+func (o *office) expectHealthy() {
+	o.Helper()
+	if status, doubts := o.doubts(); status != 200 {
+		o.Fatalf("/health is %d: %v", status, doubts)
+	}
+}
+
+// Bugs 1420 and 1422.
+func TestAGivenUpTradeIsNamedAndThenDeliveredWithNoSecondPayment(t *testing.T) {
+	inBothWays(t, func(o *office) {
+		before, d := o.bonds.height, o.sell()
+		o.work()
+		o.kill()
+		o.bonds.restart(before)
+		o.buyersBank = 21
+		o.work()
+		o.expectNamed(d, undoneTrade)
+		o.send(d, d.side.Ref)
+		o.work()
+		o.expect(d, instruction.Settled, 1)
+		o.expectHealthy()
+	})
+}
+
+// Bug 1420.
+func TestAnAgentThatHasLostItsLogPaysForNoOlderLockUntilItsOwnerSaysSo(t *testing.T) {
+	inBothWays(t, func(o *office) {
+		started := o.sell()
+		for payments, isUnderWay := 0, false; payments == 0 && !isUnderWay; payments, _, isUnderWay = o.fateOf(started) {
+			o.wait(time.Millisecond)
+		}
+		o.kill()
+		o.takeOrders()
+		older := o.sell()
+		o.loseAllBut(seedName)
+		os.RemoveAll(o.path("bank"))
+		o.buyersBank, o.orders, started.paidByBank = 21, nil, len(o.orders)
+		o.work()
+		o.expectNamed(started, lostPayment)
+		o.expectNamed(older, olderLock)
+		o.decide(restUnsent)
+		o.work()
+		o.expect(older, instruction.Settled, 1)
+		o.expect(started, instruction.BeingPaid, 1)
+		o.decide("LOCK-" + started.id[:keyDigits] + ".paid")
+		o.work()
+		o.expect(started, instruction.Settled, 1)
+		o.expectHealthy()
+	})
+}
+
+// Bug 1422.
+func TestAPaidLockIsNotReturnedWhenItsStartIsRefused(t *testing.T) {
+	inBothWays(t, func(o *office) {
+		d := o.sell()
+		locked := o.bonds.height
+		o.work()
+		o.kill()
+		o.bonds.restart(locked + 1)
+		o.bonds.isSuspended, o.buyersBank = true, 0
+		o.work()
+		o.expectNamed(d, notStarted)
+		o.locked(func() { o.bonds.isSuspended = false })
+		o.work()
+		o.expect(d, instruction.Settled, 1)
+	})
+}
+
+// Bug 1422.
+func TestAPaymentThatTheCashNetworkGivesUpIsNamed(t *testing.T) {
+	inOffice(t, 0, func(o *office) {
+		o.start()
+		d := o.sell()
+		o.work()
+		o.kill()
+		o.cash.restart(1)
+		o.work()
+		o.expectNamed(d, undonePayment)
+		o.decide(d.id + ".closed")
+		o.work()
+		o.expectHealthy()
+	})
+}
+
+func TestAnEmptyDirectoryReturnsNoOlderLock(t *testing.T) {
+	inBothWays(t, func(o *office) {
+		o.kill()
+		d := o.sell()
+		o.loseAllBut()
+		o.work()
+		d.id = o.agent.secrets.paymentID(d.side.Deal())
+		o.expectNamed(d, otherSecrets)
+		o.decide(restUnsent)
+		o.work()
+		o.expect(d, instruction.Returned, 0)
+	})
+}
+
+func TestADamagedLineCountsAsALostLogAndATornOneDoesNot(t *testing.T) {
+	inBothWays(t, func(o *office) {
+		for _, addition := range []string{`01234567 {"Entry":`, "01234567 {}\n"} {
+			o.kill()
+			d := o.sell()
+			log := must.Get(os.OpenFile(o.path("agent", logName), os.O_APPEND|os.O_WRONLY, 0))
+			must.Get(log.WriteString(addition))
+			log.Close()
+			if o.work(); strings.HasSuffix(addition, "\n") {
+				o.expectNamed(d, olderLock)
+			} else {
+				o.expect(d, instruction.Settled, 1)
+			}
+		}
+	})
+}
+
+// Release 0.3 has started two payments, and sent one. It has not seen a third lock.
+func TestADirectoryOfTheLastReleaseGoesOn(t *testing.T) {
+	inBothWays(t, func(o *office) {
+		o.kill()
+		deals, books := []*deal{o.sell(), o.sell(), o.sell(), o.sell()}, "the folders of messages"
+		sent, staged, unseen := deals[0], deals[1], deals[3]
+		o.bonds.add(sent.side, instruction.BeingPaid)
+		o.bonds.add(staged.side, instruction.BeingPaid)
+		if o.loseAllBut(seedName); o.byMessages {
+			for d, path := range map[*deal]string{sent: "sent/%s.pacs.009.xml", staged: "outbox/.%s.staged"} {
+				p := Payment{ID: d.id, Currency: "JPY", Amount: d.side.Lock.Amount, Date: modelDate, Route: Route{Debtor: Bank{"X", "B"}, Creditor: Bank{"Y", "S"}}}
+				must.Do(os.WriteFile(o.path("bank", fmt.Sprintf(path, d.id)), creditTransfer(p, time.Now()), 0o600))
+			}
+			o.orders = []bankOrder{{sent, true}}
+		} else {
+			books = fmt.Sprintf("an account of member 20 on the chain %v", o.cash.id)
+			o.cash.add(instruction.Instruction{Kind: instruction.Pay, Ref: "LOCK-" + sent.id[:30], From: instruction.Account{Member: 20, ID: "B"},
+				To: instruction.Account{Member: 10, ID: "S1"}, Currency: "JPY", Amount: 1}, instruction.Settled)
+		}
+		must.Do(os.WriteFile(o.path("agent", booksName), fmt.Appendf(nil, `{"%d":%q}`, buyerMember, books), 0o600))
+		o.work()
+		for _, d := range []*deal{sent, staged, unseen} {
+			o.expect(d, instruction.Settled, 1)
+		}
+		o.expectHealthy()
+	})
+}
+
+// Bug 1433.
+func TestAfterARestartTheAgentNeedsNoOlderHistory(t *testing.T) {
+	inBothWays(t, func(o *office) {
+		o.locked(func() { o.bonds.isSilent = true })
+		d := o.sell()
+		o.locked(func() { o.bonds.isSilent, o.bonds.height = false, o.bonds.height+10 })
+		kept := o.bonds.height
+		o.work()
+		o.kill()
+		o.bonds.restart(kept)
+		o.bonds.pruned = kept - 5
+		o.work()
+		o.expect(d, instruction.Settled, 1)
+	})
+}
+
+// Bug 1434.
+func TestAnAgentThatIsCutOffIsNotHealthy(t *testing.T) {
+	inBothWays(t, func(o *office) {
+		o.expectHealthy()
+		o.locked(func() { o.bonds.isSilent = true })
+		o.work()
+		if status, doubts := o.doubts(); status != 503 || len(doubts) != 1 || doubts[0] != cutOff {
+			o.Errorf("/health is %d: %v", status, doubts)
+		}
+	})
+}
+
+// Bug 1440.
+func TestSecretsThatOthersCanReadAreRefused(t *testing.T) {
+	inOffice(t, 0, func(o *office) {
+		o.start()
+		options := o.agent.Options
+		o.kill()
+		must.Do(os.Chmod(o.path("agent", seedName), 0o644))
+		if _, err := Open(options); err == nil || !strings.Contains(err.Error(), seedName) {
+			o.Errorf("it gives %v", err)
+		}
+	})
+}
