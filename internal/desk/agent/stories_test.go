@@ -229,3 +229,17 @@ func TestSecretsThatOthersCanReadAreRefused(t *testing.T) {
 		}
 	})
 }
+
+// Bug 1433.
+func TestAStartedPaymentNeedsNoOldReceipt(t *testing.T) {
+	inOffice(t, 0, func(o *office) {
+		o.byMessages = true
+		o.start()
+		d := o.sell()
+		o.wait(10 * time.Second)
+		o.kill()
+		o.bonds.pruned = o.bonds.outcomes[len(o.bonds.outcomes)-1].Height + 1
+		o.work()
+		o.expect(d, instruction.Settled, 1)
+	})
+}

@@ -73,6 +73,8 @@ func (c *modelChain) restart(from uint64) {
 func (c *modelChain) execute(in instruction.Instruction) (*receipt.Receipt, error) {
 	if first := c.last(in.Sender(), in.Ref); first != nil && string(first.Instruction.AppendBody(nil)) != string(in.AppendBody(nil)) {
 		return nil, &client.RefUsedError{First: first}
+	} else if first != nil && first.Height < c.pruned {
+		return nil, client.ErrPruned
 	} else if first != nil {
 		return first, nil
 	} else if in.Kind != instruction.Pay {

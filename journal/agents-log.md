@@ -1,0 +1,38 @@
+# The agent's log
+
+## The problem
+
+The agent was built to remember nothing. Each step had a name that followed from the trade's terms, and the two systems were to refuse a repeat. Model-run tests then found ten ways to lose money in an hour, bugs 1420 to 1429. Most had one of two roots:
+
+- A name is used up only in one set of books, and only on one chain. A restart, a new account or a new machine made it fresh.
+- The agent took whatever it didn't understand for "not paid", and returned the bonds.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Keep every earlier account in `books.json`, and look the ref up in each | It needs keys that have been revoked, and can't ask a payment system. It mends 1420 only. |
+| Keep the record on the ledger | A restart is just what undoes it. |
+| A synced log beside the secrets | Chosen. It replaces `books.json` and the list of codes for duplicates. |
+
+[The specification](../docs/specification/locks.md#the-agents-log) has the rules. These took thought:
+
+- **Two lines before a payment, and not one.** With a line only after `START_PAYMENT`, a started lock with no line could be a kill or an old log. With `prepared` before it, that is always an old log.
+- **"No older lock" is not enough.** Desks send given-up trades again, so after a restart a new lock can be an old deal. A lost log therefore holds every lock, if a restart went back into the time that it lacks.
+- **A copy is found by the file's identity,** as the gateway does. The folders have one too, since a restored outbox brings back staged messages that have been sent.
+- **A rejection with no reason is unclear.** A second copy can be rejected so. It breaks links that give no reasons, which must say `--final-reasons none`.
+- **The owner answers with a file,** and not a flag. A flag would stay in a unit's file, and "unsent" must count only once.
+- **A refusal is never sent again,** even if the cash network gives it up, since the secret that returns may be known.
+- **`/health` names payments by their ids,** and no trade. An id lets a buyer void its payment, which it could stop anyway.
+
+## What it can't know
+
+A snapshot of a whole volume keeps the file's identity. The ledger then still shows what has started, unless a restart has undone that too. The manual says to delete the log after such a restore. Release 0.3 kept no record of ended payments, so the agent trusts it for the restarts that it had passed.
+
+## Costs
+
+Each lock has four lines, and workers share their syncs. The log is never trimmed, and the agent holds each payment in memory.
+
+## The property
+
+`TestEachDealIsPaidOnceAndItsBondsFollowTheMoney` plays the real agent and both connectors on a real disk, between two model networks and a model bank. `-agent.seeds` sets how many stories it plays.
