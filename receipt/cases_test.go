@@ -70,7 +70,7 @@ type forge struct {
 
 // Stakes and one member's id are too large for a double. The first four
 // validators hold exactly two-thirds, and the last a single unit.
-func newForge(t *testing.T, name string) *forge {
+func newForge(t *testing.T, name string, changes ...func(*genesis.File)) *forge {
 	const unit = 1 << 54
 	stakes := []uint64{9 * unit, 5 * unit, 4 * unit, 2 * unit, 3 * unit, 2 * unit, 2 * unit, unit, unit, unit - 1, 1}
 	network := chaintest.New(t, stakes, ledgertest.Found, func(file *genesis.File) {
@@ -78,6 +78,9 @@ func newForge(t *testing.T, name string) *forge {
 		file.Name, file.Parameters.CommitteeSeats = name, genesis.MinCommitteeSeats
 		file.Settlement = genesis.Settlement{DayLength: 5000, DvPCutOff: 16 * 60, ClosedAtWeekends: true, Holidays: []instruction.Date{20_822}, Tolerances: []genesis.Tolerance{genesis.EuroTolerance}, MaxOpen: 9, MaxAccounts: 8, MaxPositions: 7}
 		file.Members = append(file.Members, genesis.Member{ID: math.MaxUint64, Name: `Société "18"`, Key: genesis.Key(ledgertest.Key(math.MaxUint64, 0)), Weight: 3})
+		for _, change := range changes {
+			change(file)
+		}
 	})
 	verifier, _ := NewVerifier(network.Genesis)
 	f := &forge{fixture: &fixture{Network: network, verifier: verifier}, t: t}

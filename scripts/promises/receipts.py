@@ -86,6 +86,8 @@ def is_validated(record, header, validation):
         return validation.statement == statement_of(EXECUTE, header) and 3 * held > 1
     if header.iteration % 1024 == 1023:
         return is_empty and validation.statement == (REQUEST, header.height, header.iteration, bytes(32), 0, header.electorate) and is_quorum(held)
+    if header.parent_iteration % 1024 == 1023:
+        return validation.statement == statement_of(VALIDATE, header) and is_quorum(held)
     seats = committee(record, header)
     return validation.statement == statement_of(VALIDATE, header) and 3 * sum(seats[signer] for signer in validation.signers) > 2 * seats.total()
 

@@ -42,7 +42,7 @@ func (a *Attack) witnesses(block *chain.Block) (witnesses []stake.Index) {
 	}
 	collectors := stake.SetOf(Holders(network, block.Height, AllCollectors, anchors)...)
 	for _, relay := range slices.Concat(slices.DeleteFunc(slices.Clone(a.honestRelays), collectors.Has), a.honestRelays) {
-		if suffice(network.Table) && suffice(network.Committee(block.Height, block.Iteration)) {
+		if suffice(network.Table) && suffice(network.Scale(block.Statement(chain.Validate))) {
 			break
 		}
 		if !signers.Has(relay) {

@@ -41,7 +41,7 @@ type certificate struct {
 	Kind    string    `json:"kind"`
 	Height  uint64    `json:"height"`
 	Signers stake.Set `json:"signers"`
-	// Held is the signers' weight, out of Total. Both count seats for a committee's certificate, and otherwise stake.
+	// Held is the signers' weight, out of Total. Both count seats for a drawn committee's certificate, and otherwise stake.
 	Held  uint64 `json:"held,string"`
 	Total uint64 `json:"total,string"`
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/bls"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/rule"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
@@ -102,17 +103,31 @@ func (n *Network) VerifyVote(vote Vote) bool {
 		n.Keys.VerifyEach([]uint32{uint32(vote.Signer)}, n.Message(vote.Statement), []bls.Signature{vote.Signature})
 }
 
-// Scale returns what weighs the votes for a statement: the committee's seats for Validate, and otherwise stake. In an
-// unknown electorate, every vote weighs nothing.
+// isBySeats reports whether the votes for a statement are weighed by the seats of a drawn committee.
+//
+// A quorum of stake is not always one of seats: a validator with 33.33% has 100 of 300 in nearly every draw. Without it,
+// each height would end in an empty emergency block. So the whole table is the committee of the next block of transfers,
+// whose parent is the closing block, with the emergency block's iteration.
+func (n *Network) isBySeats(statement Statement) bool {
+	return statement.Kind == Validate && !(n.IsEmergency(statement.ParentIteration) && rule.WholeTableValidatesAfterEmergency.HoldsIn(n.Version))
+}
+
+// Scale returns what weighs the votes for a statement: a committee's seats, or stake. In an unknown electorate, every
+// vote weighs nothing.
 func (n *Network) Scale(statement Statement) stake.Scale {
 	n, err := n.For(statement.Electorate)
 	switch {
 	case err != nil:
 		return new(stake.Committee)
-	case statement.Kind == Validate:
+	case n.isBySeats(statement):
 		return n.Committee(statement.Height, statement.Iteration)
 	}
 	return n.Table
+}
+
+// IsOnCommittee reports whether a validator's vote counts towards validating a candidate.
+func (n *Network) IsOnCommittee(validator stake.Index, candidate Statement) bool {
+	return n.Scale(candidate.As(Validate)).WeightOf(validator) != stake.Weight{}
 }
 
 // Threshold returns the weight of votes, on the statement's Scale, that a certificate of the statement needs.
@@ -121,7 +136,7 @@ func (n *Network) Threshold(statement Statement) stake.Weight {
 	switch {
 	case err != nil:
 		return stake.Both(math.MaxUint64)
-	case statement.Kind == Validate:
+	case n.isBySeats(statement):
 		return stake.Both(stake.Quorum(uint64(n.Parameters.CommitteeSeats)))
 	case statement.Kind.NeedsLedger():
 		return n.ledgerShare

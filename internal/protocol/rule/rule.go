@@ -10,6 +10,9 @@ func (r Rule) HoldsIn(version uint32) bool { return version >= uint32(r) }
 
 // Version 5: votes.
 
+// WholeTableValidatesAfterEmergency makes all stake the committee of a block that follows an emergency block.
+const WholeTableValidatesAfterEmergency Rule = 5
+
 // Version 5: signatures, refs and rights.
 
 // Version 5: settlement.

@@ -4,6 +4,7 @@ package seaweed
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"os"
 	"os/exec"
@@ -39,14 +40,16 @@ func Start(t testing.TB) *Server {
 	s := &Server{t: t, credentials: filepath.Join(dir, "credentials")}
 	must.Succeed(t, os.WriteFile(s.credentials, []byte("[default]\naws_access_key_id = "+accessKey+"\naws_secret_access_key = "+secretKey+"\n"), 0o600))
 	must.Succeed(t, os.WriteFile(filepath.Join(dir, "s3.json"), []byte(identities), 0o600))
-	command := exec.Command("weed", "-logtostderr", "server", "-dir=.", "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-master.telemetry=false", "-master.peers=none",
-		"-master.volumeSizeLimitMB=1024", "-volume.max=200", "-volume.minFreeSpace=1GiB", "-s3", "-s3.config=s3.json", "-s3.ip.bind=127.0.0.1", "-s3.port.iceberg=0",
+	// On an address of its own, no other test's connection can take a port between its choice and its use.
+	host := fmt.Sprintf("127.%d.%d.%d", 1+rand.IntN(254), rand.IntN(256), 1+rand.IntN(254))
+	command := exec.Command("weed", "-logtostderr", "server", "-dir=.", "-ip="+host, "-ip.bind="+host, "-master.telemetry=false", "-master.peers=none",
+		"-master.volumeSizeLimitMB=1024", "-volume.max=200", "-volume.minFreeSpace=1GiB", "-s3", "-s3.config=s3.json", "-s3.ip.bind="+host, "-s3.port.iceberg=0",
 		"-s3.localSocket=s3.socket", "-filer.localSocket=filer.socket")
-	ports := freePorts(8)
+	ports := freePorts(host, 8)
 	for i, part := range []string{"s3", "master", "volume", "filer"} {
 		command.Args = append(command.Args, fmt.Sprintf("-%s.port=%d", part, ports[2*i]), fmt.Sprintf("-%s.port.grpc=%d", part, ports[2*i+1]))
 	}
-	s.endpoint = fmt.Sprintf("http://127.0.0.1:%d", ports[0])
+	s.endpoint = fmt.Sprintf("http://%s:%d", host, ports[0])
 	log := must.Get(os.Create(filepath.Join(dir, "log")))
 	command.Dir, command.Stderr, command.Env = dir, log, []string{"HOME=" + dir}
 	must.Succeed(t, command.Start())
@@ -59,9 +62,9 @@ func Start(t testing.TB) *Server {
 	return s
 }
 
-func freePorts(count int) (ports []int) {
+func freePorts(host string, count int) (ports []int) {
 	for range count {
-		listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
+		listener := must.Get(net.Listen("tcp", host+":0"))
 		defer listener.Close()
 		ports = append(ports, listener.Addr().(*net.TCPAddr).Port)
 	}

@@ -159,8 +159,8 @@ func (s *station) isWorthRepeating(statement chain.Statement) bool {
 
 // showCommittee sends a candidate's outline to those of the given leaves that have seats on its committee.
 func (s *station) showCommittee(candidate *consensus.Candidate, leaves ...stake.Index) {
-	committee := s.network().Committee(candidate.Block.Height, candidate.Block.Iteration)
-	s.send(outlineOf(candidate), slices.DeleteFunc(slices.Clone(leaves), func(leaf stake.Index) bool { return committee.Of(leaf) == 0 })...)
+	network, statement := s.network(), candidate.Block.Statement(chain.Validate)
+	s.send(outlineOf(candidate), slices.DeleteFunc(slices.Clone(leaves), func(leaf stake.Index) bool { return !network.IsOnCommittee(leaf, statement) })...)
 }
 
 // Neighbours returns the peers that this validator talks to: a leaf's uplinks, or a relay's leaves and the relays.

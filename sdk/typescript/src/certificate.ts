@@ -69,11 +69,19 @@ export function statement(kind: Quorum["kind"], header: Header): Uint8Array {
 /** isUnsigned is true of a certificate that only a restart can vouch for. */
 export const isUnsigned = ({ signers, signature }: Certificate): boolean => signers.length === 0 && signature.every((byte) => byte === 0);
 
+/** Iterations in a wave, of which the last is the emergency block. */
+const waveLength = 1024;
+
+export const isEmergency = (iteration: number): boolean => iteration % waveLength === waveLength - 1;
+
+/** From protocol version 5, the whole table is the committee of a block that follows an emergency block. */
+const isValidatedByAll = (table: Table, header: Header): boolean => table.version >= 5 && isEmergency(header.parentIteration);
+
 export function verifyCertificate(chainId: Uint8Array, tables: Electorate, certificate: Certificate, kind: Quorum["kind"], header: Header): Quorum {
   check(equal(certificate.statement, statement(kind, header)), `the ${kind} certificate is for something else`);
   const [old, newest] = [tables[0], tables.at(-1)!];
   const signers = listSigners(certificate.signers, newest.validators.length);
-  const scales = kind === "validate"
+  const scales = kind === "validate" && !isValidatedByAll(old, header)
     ? [{ weights: drawCommittee(chainId, old, header.height, header.iteration), total: BigInt(old.parameters.committee_seats) }]
     : tables.map((table) => ({ weights: table.validators.map((each) => each.stake), total: table.totalStake }));
   const percent = checkPercent(old.parameters, old.version);

@@ -1,12 +1,9 @@
 // The proof that a block is final: docs/specification/receipts.md.
 
-import { type Certificate, type Header, type Quorum, isUnsigned, readCertificate, readHeader, verifyCertificate } from "./certificate.js";
+import { type Certificate, type Header, type Quorum, isEmergency, isUnsigned, readCertificate, readHeader, verifyCertificate } from "./certificate.js";
 import { type History, epochOf } from "./history.js";
 import { maxTime } from "./schedule.js";
 import { Reader, check, equal, hash, u8 } from "./wire.js";
-
-/** Iterations in a wave, of which the last is the emergency block. */
-const waveLength = 1024;
 
 const maxHeaders = 16_384;
 
@@ -62,7 +59,7 @@ export function verifyFinality(chainId: Uint8Array, history: History, proof: Uin
 function validationKind({ height, iteration, contents }: Header): Quorum["kind"] {
   const empty = equal(contents, hash("tidewater/contents", u8(0)));
   if (empty && height % 2n === 0n) return "execute";
-  if (iteration % waveLength !== waveLength - 1) return "validate";
+  if (!isEmergency(iteration)) return "validate";
   check(empty, "an emergency block is not empty");
   return "request";
 }

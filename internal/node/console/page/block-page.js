@@ -40,7 +40,7 @@ function iterations({ network }, block) {
 function signers({ network }, block, { kind, height, signers, held, total }) {
   const signed = membersOf(signers);
   const names = network.validators.filter(({ index }) => signed(index)).toSorted((a, b) => Number(b.stake - a.stake));
-  const weight = kind === "validate" ? `${count(BigInt(held))} of ${count(BigInt(total))} seats` : `${percent(shareOf(held, total))} of stake`;
+  const weight = `${percent(shareOf(held, total))} of ${kind === "validate" ? "its votes" : "stake"}`;
   const where = height === block.height ? "" : `, at height ${count(height)}`;
   return html("details", { open: "" },
     html("summary", {}, html("strong", {}, certificateNames[kind]), ` ${count(names.length)} validators with ${weight}${where}`),

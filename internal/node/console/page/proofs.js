@@ -79,7 +79,7 @@ export function describeReceipt(network, receipt, signers = []) {
     ["Counts as of", progress?.asOfMs < block.timeMs && utc(progress.asOfMs)],
     ...block.quorums.map(({ kind, signers, held, total }) => [
       certificateNames[kind],
-      kind === "validate" ? `${held} of ${total} seats` : `${percent(shareOf(held, total))} of stake, ${count(signers)} validators`,
+      `${percent(shareOf(held, total))} of ${kind === "validate" ? "its votes" : "stake"}, ${count(signers)} validators`,
     ]),
   ])];
 }
