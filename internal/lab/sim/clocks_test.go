@@ -26,7 +26,7 @@ func twenty(t *testing.T) *world {
 func resetClocks(w *world, machines []*machine, skew time.Duration) {
 	for _, m := range machines {
 		restart := w.drop(stake.SetOf(m.index), true)
-		m.skew = skew
+		m.skew, w.judge.worstSkew = skew, max(w.judge.worstSkew, m.skew.Abs(), skew.Abs())
 		restart()
 	}
 }

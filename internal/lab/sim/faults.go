@@ -237,7 +237,7 @@ func (m *machine) setClockWrong() (end func()) {
 
 func (m *machine) setClock(skew time.Duration) {
 	m.holdDown()()
-	m.skew = skew
+	m.skew, m.world.judge.worstSkew = skew, max(m.world.judge.worstSkew, m.skew.Abs(), skew.Abs())
 }
 
 func fillDisk(w *world) func() {

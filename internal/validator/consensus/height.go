@@ -125,12 +125,9 @@ func (h *height) inherit(left *height, stalled bool) {
 }
 
 // nextSlot returns when the next block of transfers is due: one gap after the time in the
-// tip. So all validators follow the same timetable, which we call the grid. But a proposer could date
-// its block ahead to keep desks waiting. So a slot is never more than a gap and waits.Slip after
-// the last one, unless the last block was merely late.
-//
-// Readers take a block to be the newest until an interval after its time: see access.Moment. A block that was late is
-// dated at least the clock tolerance before it was made, and up to such a time the grid always holds.
+// tip. So all validators follow the same timetable, which we call the grid. But this validator's clock may be slow,
+// or the chain's time ahead. So a slot is no more than a gap and waits.Slip after the last one, unless the
+// last block was merely late, or readers rely on a later one: see freshUntil.
 func (h *height) nextSlot() time.Time {
 	now := h.clock.Now
 	slot := h.enteredAt.Add(h.waits.Gap())
@@ -143,7 +140,22 @@ func (h *height) nextSlot() time.Time {
 		latest := timer.Later(h.lastSlot.Add(h.waits.Slip()), h.enteredAt.Add(-h.network.Parameters.ClockTolerance.Duration()))
 		slot = timer.Earlier(slot, latest.Add(h.waits.Gap()))
 	}
-	return timer.Later(h.enteredAt, slot)
+	return timer.Later(timer.Later(h.enteredAt, slot), h.freshUntil())
+}
+
+// freshUntil returns until when readers take the tip for the newest block: an interval after its time, as access.Moment
+// has it. No height opens before that, whoever chose the time and why. It returns zero if the tip came dated further ahead
+// than the clock tolerance, since a clock is then wrong, and to wait could stop the chain for as long as its error.
+func (h *height) freshUntil() time.Time {
+	tip := h.forest.TipBlock()
+	if tip == nil {
+		return time.Time{}
+	}
+	dated := h.clock.Now.Add(time.UnixMilli(int64(tip.Time)).Sub(h.clocks.Time().Earliest))
+	if dated.Sub(h.enteredAt) > h.network.Parameters.ClockTolerance.Duration() {
+		return time.Time{}
+	}
+	return dated.Add(h.waits.Interval())
 }
 
 // advance runs the pacemaker, and reports whether the wave has failed. linked is set if the validator has a ledger node.
@@ -158,7 +170,7 @@ func (h *height) advance(linked bool) (request bool) {
 		p.opening = h.nextSlot()
 	}
 	if p.open == 0 && h.awaitsSeal() {
-		return h.isSealSpoilt()
+		return h.isSealSpoilt() && h.clock.Due(h.freshUntil()) // Some node may have the seal, and even an emergency block can have outcomes.
 	}
 	return p.advance(outlook{heldUntil: h.ratifying.lastAt.Add(h.waits.Timeout()), isChecking: h.isChecking(linked), isHopeless: h.isHopeless}) || h.isCutShort()
 }

@@ -33,10 +33,12 @@ func TestAStallIsRememberedForOneMoreBlockOfTransfers(t *testing.T) {
 // The tip is dated 0, and blocks are 10 s apart. Readers take it to be the newest until then.
 func TestNoHeightOpensWhileALateBlockCountsAsFresh(t *testing.T) {
 	for name, test := range map[string]struct{ wasDue, ratified, want time.Duration }{
-		"on time":                      {0, 300 * ms, 10_000 * ms},
-		"after a stall":                {-time.Minute, 2300 * ms, 10_000 * ms},
-		"dated ahead by its proposer":  {-2000 * ms, -1700 * ms, 8150 * ms},
-		"late, and dated ahead of all": {-time.Minute, -1700 * ms, 6300 * ms},
+		"on time":                         {0, 300 * ms, 10_000 * ms},
+		"after a stall":                   {-time.Minute, 2300 * ms, 10_000 * ms},
+		"dated ahead by its proposer":     {-2000 * ms, -1700 * ms, 10_000 * ms},
+		"late, and dated ahead of all":    {-time.Minute, -1700 * ms, 10_000 * ms},
+		"late, and dated as a day starts": {-1500 * ms, 100 * ms, 10_000 * ms},
+		"seen by a clock that is slow":    {-60_300 * ms, -60_000 * ms, -50_150 * ms},
 	} {
 		c := newTestCore(t, aRelay, func(p *genesis.Parameters) { p.BlockInterval = 10_000 })
 		dated := c.clock.Now
