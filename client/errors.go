@@ -40,7 +40,7 @@ func rejected(fault error) error {
 // A RefUsedError proves that an instruction can never settle, because one with other terms has used its ref. That other
 // may be the same business, as when a file with T+1 is sent again a day later. So look at First before you instruct anew.
 type RefUsedError struct {
-	// First is the newest receipt that was found of the instruction that used the ref. It is a step if that is still open.
+	// First is the newest receipt of the instruction that used the ref. It is a step if a fresh read has found that still open.
 	First *receipt.Receipt
 	// Fields names the terms that differ, as a receipt's file does.
 	Fields []string

@@ -116,7 +116,7 @@ type feedReader struct {
 
 // readToEnd reads on from a head that is not fresh, once there is one that is.
 func (f *feedReader) readToEnd(ctx context.Context) error {
-	if err := f.readFromAny(ctx); err != nil || freshnessOf(ctx).accepts(f.head, f.client.network) {
+	if err := f.readFromAny(ctx); err != nil || freshnessOf(ctx).accepts(f.head, f.client) {
 		return err
 	}
 	if err := f.client.awaitFresh(ctx); err != nil {

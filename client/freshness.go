@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
-	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
@@ -18,7 +17,7 @@ import (
 var ErrStale = errors.New("stale")
 
 // A StaleError means that no node in reach has shown a block of the present, so any answer might be out of date. The
-// chain has stalled, the nodes are cut off, or this machine's clock is fast. AllowStale gives the old answer.
+// chain has stalled, the nodes are cut off, or a clock is fast. AllowStale gives the old answer.
 type StaleError struct {
 	// Height and Time are those of the newest final block that the client has verified. Height is 0 if there is none.
 	Height uint64
@@ -29,7 +28,9 @@ type StaleError struct {
 
 func (e *StaleError) Error() string {
 	newest := "the nodes show no final block"
-	if e.Height > 0 {
+	if e.Height > 0 && e.Age <= 0 {
+		newest = fmt.Sprintf("the newest final block in reach, %d, is old by the nodes' clocks, which are ahead of this machine's", e.Height)
+	} else if e.Height > 0 {
 		newest = fmt.Sprintf("the newest final block in reach, %d, is dated %v before the read", e.Height, e.Age.Round(100*time.Millisecond))
 	}
 	return "stale: " + newest + ", so the chain has stalled, the nodes are cut off, or a clock is wrong"
@@ -52,7 +53,7 @@ func AsOf(ctx context.Context, asked time.Time) context.Context {
 
 // IsFresh reports whether a verified block has all that had been confirmed at some time, within the clocks' error.
 func (c *Client) IsFresh(block *receipt.Block, asked time.Time) bool {
-	return freshness{access.MomentOf(asked)}.accepts(block, c.network)
+	return freshness{access.MomentOf(asked)}.accepts(block, c)
 }
 
 // Newest returns the newest block that the client has verified, however old, once there is one. No later answer is older.
@@ -82,8 +83,10 @@ func freshnessOf(ctx context.Context) freshness {
 }
 
 // accepts reports whether a verified block, which may be nil, is fresh.
-func (f freshness) accepts(block *receipt.Block, network *chain.Network) bool {
-	return f.asked == access.Whenever || block != nil && f.asked.IsCoveredBy(block.Height, block.Time, block.Electorate, network)
+func (f freshness) accepts(block *receipt.Block, c *Client) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.covers(block, f.asked)
 }
 
 func (f freshness) refusal(newest *receipt.Block) error {
@@ -110,7 +113,7 @@ func (c *Client) awaitFresh(ctx context.Context) error {
 	}
 	for late := time.After(access.Patience); ; {
 		newest := c.newestBlock()
-		if read.accepts(newest, c.network) {
+		if read.accepts(newest, c) {
 			return nil
 		}
 		select {
@@ -131,7 +134,7 @@ func provenOrFresh[Answer any](ctx context.Context, c *Client, isProven func(Ans
 	if err := c.Ready(ctx); err != nil {
 		return none, err
 	}
-	wasFresh := freshnessOf(ctx).accepts(c.newestBlock(), c.network)
+	wasFresh := freshnessOf(ctx).accepts(c.newestBlock(), c)
 	if answer, err := query(AllowStale(ctx)); wasFresh || err == nil && isProven(answer) || err != nil && (ctx.Err() != nil || errors.Is(err, ErrPruned)) {
 		return answer, err
 	}

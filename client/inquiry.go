@@ -8,7 +8,7 @@ import (
 	"sync"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
-	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
@@ -19,6 +19,8 @@ type inquiry struct {
 	saidUsed bool
 	// heights are those of the blocks that are said or known to have a receipt of the ref, and have yet to be read.
 	heights []uint64
+	// asked, unless it is 0, says that the inquiry begins with a step, and wants the newest receipt as of that moment.
+	asked access.Moment
 	// isMoot reports whether the instruction has been answered meanwhile. report is called once, with the findings.
 	isMoot func() bool
 	report func(error)
@@ -28,8 +30,8 @@ type inquiry struct {
 	checked uint64
 	// pastExpiry says that the history was read to a block after the instruction's expiry.
 	pastExpiry bool
-	// openVotes is how many more nodes have called the instruction open than have not.
-	openVotes int
+	// isOpen says that credible nodes know of nothing later than found, which is a step.
+	isOpen bool
 	// failure is why this inquiry got no further, though others of its search may have.
 	failure error
 }
@@ -45,10 +47,9 @@ func (q *inquiry) consider(r *receipt.Receipt) {
 	}
 }
 
-// needsNoScan reports whether there is no need to look further in the history. That an instruction is still open is
-// only the word of most nodes, but its step is true, and the ending still comes.
+// needsNoScan reports whether there is no need to look further in the history.
 func (q *inquiry) needsNoScan() bool {
-	return q.found != nil && (q.found.Outcome.Ended() || q.openVotes > 0)
+	return q.found != nil && (q.found.Outcome.Ended() || q.isOpen)
 }
 
 // A search reads one member's history for some inquiries, by the cheapest way that can answer each.
@@ -57,8 +58,9 @@ type search struct {
 	signer instruction.Signer
 }
 
-// run reports on every inquiry. The three ways through the history go side by side, since one may take minutes.
+// run reports on every inquiry. The ways through the history go side by side, since one may take minutes.
 func (s search) run(ctx context.Context, all []*inquiry) {
+	stepped, all := split(all, func(q *inquiry) bool { return q.asked != 0 })
 	cosigned, own := split(all, func(q *inquiry) bool { return q.in.Sender() != s.signer.Member })
 	var ways sync.WaitGroup
 	defer ways.Wait()
@@ -67,6 +69,7 @@ func (s search) run(ctx context.Context, all []*inquiry) {
 			ways.Go(func() { report(some, way()) })
 		}
 	}
+	try(stepped, func() error { return s.bringUpToDate(ctx, stepped) })
 	try(cosigned, func() error { return s.asCosigner(ctx, cosigned) })
 
 	saidUsed, _ := split(own, func(q *inquiry) bool { return q.saidUsed })
@@ -130,6 +133,12 @@ func split(all []*inquiry, belongs func(*inquiry) bool) (in, out []*inquiry) {
 
 // atNodes asks nodes for the refs' newest receipts, and reads the entries that those or earlier steps call for.
 func (s search) atNodes(ctx context.Context, all []*inquiry) error {
+	err := s.fetchReceipts(ctx, all)
+	s.askWhetherOpen(ctx, all)
+	return err
+}
+
+func (s search) fetchReceipts(ctx context.Context, all []*inquiry) error {
 	if len(all) == 0 {
 		return nil
 	}
@@ -139,12 +148,11 @@ func (s search) atNodes(ctx context.Context, all []*inquiry) error {
 	defer s.searches.Release(1)
 	refs := make([]string, len(all))
 	for i, q := range all {
-		refs[i], q.openVotes = q.in.Ref, 0
+		refs[i], q.isOpen = q.in.Ref, false
 	}
 	ended := make([]bool, len(all))
 	s.network.askForStatuses(ctx, s.signer, refs, func(said []nodeStatus) (enough bool) {
 		for i, q := range all {
-			q.openVotes += vote(said[i].Stage == v1.Stage_STAGE_OPEN)
 			ended[i] = ended[i] || said[i].ended()
 			if r := said[i].Receipt; r != nil && s.needsEntry(r) {
 				q.heights = append(q.heights, r.Height)

@@ -15,6 +15,8 @@ type caller struct {
 	done  func(*receipt.Ending, error)
 	first func(*receipt.Receipt, error)
 	steps *stepSequencer // nil if nobody wants its steps
+	// isForwarded says that the caller is a node, which passes any step on for its own desk to judge.
+	isForwarded bool
 }
 
 // An item is one copy of a submitted instruction.
@@ -74,6 +76,13 @@ type answer struct {
 	to                *caller
 	receipt           *receipt.Receipt
 	err               error
+	// old is not nil if the last word must wait for a fresh read: see still_open.go.
+	old *oldStep
+}
+
+type oldStep struct {
+	of   *item
+	step *receipt.Receipt
 }
 
 // fail answers an item that has not been sent.
@@ -97,7 +106,9 @@ func (c *Client) deliver(answers []answer) {
 	}
 	c.slots.Release(freed)
 	for _, a := range answers {
-		if a.isLast {
+		if a.old != nil {
+			c.answerWithNewest(a.old.of, a.old.step)
+		} else if a.isLast {
 			a.to.end(a.receipt, a.err)
 		} else if a.to != nil && a.to.steps != nil {
 			a.to.steps.pass(a.receipt)

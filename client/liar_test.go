@@ -128,6 +128,7 @@ func asCaller(call context.Context) context.Context {
 	incoming, _ := connect.CallInfoForHandlerContext(call)
 	ctx, outgoing := connect.NewClientContext(context.Background())
 	outgoing.RequestHeader().Set("Authorization", incoming.RequestHeader().Get("Authorization"))
+	outgoing.RequestHeader().Set(access.SentAtHeader, incoming.RequestHeader().Get(access.SentAtHeader))
 	outgoing.RequestHeader().Set(access.RestartHeader, incoming.RequestHeader().Get(access.RestartHeader))
 	return ctx
 }
@@ -138,6 +139,10 @@ func (l *liar) GetStatus(ctx context.Context, request *v1.GetStatusRequest) (*v1
 		l.status(response.Statuses[0])
 	}
 	return response, err
+}
+
+func (l *liar) Submit(call context.Context, request *v1.SubmitRequest) (*v1.SubmitResponse, error) {
+	return l.honest.Submit(asCaller(call), request)
 }
 
 func (l *liar) Feed(ctx context.Context, request *v1.FeedRequest, desk *connect.ServerStream[v1.FeedResponse]) error {

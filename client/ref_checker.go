@@ -35,6 +35,8 @@ const (
 type historySource interface {
 	Feed(context.Context, instruction.Signer, FeedRequest, func(*receipt.FeedPage) error) error
 	askForStatuses(_ context.Context, _ instruction.Signer, refs []string, hear func([]nodeStatus) (enough bool))
+	tallyStatuses(_ context.Context, _ instruction.Signer, refs []string) ([]statusTally, error)
+	awaitFresh(context.Context) error
 	checkHead(*receipt.Block) error
 	floorNow() uint64
 	lifetime() context.Context

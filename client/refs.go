@@ -71,7 +71,7 @@ func (c *Client) Void(ctx context.Context, signer instruction.Signer, ref string
 	}
 	// An approver's prefix may keep it from sending under a colleague's ref, though it may cancel that instruction.
 	if rejection, is := errors.AsType[*UndecidedError](err); is && rejection.Reason == instruction.SignerNotPermitted {
-		if status, _ := c.Status(AllowStale(ctx), signer, ref); status.Receipt != nil {
+		if status, _ := c.Status(ctx, signer, ref); status.Receipt != nil {
 			r, err = status.Receipt, nil
 		}
 	}
@@ -93,7 +93,7 @@ func (c *Client) Void(ctx context.Context, signer instruction.Signer, ref string
 		ending, err := c.Await(ctx, signer, ref)
 		return ending.AsReceipt(), err
 	}
-	status, err := c.Status(AllowStale(ctx), signer, ref) // The cancellation's receipt has raised the floor.
+	status, err := c.Status(ctx, signer, ref)
 	return cmp.Or(status.Receipt, r), err
 }
 

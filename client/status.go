@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
-	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
@@ -100,21 +99,24 @@ func (c *Client) poll(ctx context.Context, signer instruction.Signer, ref string
 		return said, said.asOf, err
 	}
 	return withFloor(c, func(floor uint64) (Status, error) {
-		tally := &statusTally{client: c, onlyEnding: wait > 0, reached: map[v1.Stage]stake.Set{}}
+		tally := newStatusTally(c, floor)
+		tally.onlyEnding = wait > 0
 		question := &canvass[nodeStatus]{timeout: queryTimeout, wait: wait, everyone: true, ask: notBelow(floor, ask), hear: tally.hear}
-		if err := question.run(ctx, c); err != nil {
+		if err := question.run(ctx, c); err != nil && !tally.excuses(err) {
 			return Status{}, err
 		}
 		status, err := tally.result()
 		if err == errAskHistory || status.ended() && status.Height <= c.refs.migratedAt {
 			status, err = c.statusInHistory(ctx, signer, ref)
-			err = cmp.Or(err, tally.checkNotGivenUp(status))
+			if err = cmp.Or(err, tally.checkNotGivenUp(status)); err == nil && status.Receipt == nil && tally.isUnderWay() {
+				status.Stage = v1.Stage_STAGE_PENDING
+			}
 		}
 		return status, err
 	})
 }
 
-// errAskHistory means that the nodes may have forgotten a ref, or have pruned its receipt. It is never given to the caller.
+// errAskHistory means that the nodes may have forgotten a ref, have pruned its receipt, or disagree. It is never given to the caller.
 var errAskHistory = errors.New("only the history can say")
 
 func (c *Client) statusInHistory(ctx context.Context, signer instruction.Signer, ref string) (Status, error) {
@@ -144,88 +146,6 @@ type nodeStatus struct {
 	// leastChecked is what the ledger needs to take an unknown ref.
 	leastChecked uint64
 	asOf         uint64 // the final height at which it was true
-}
-
-// A statusTally adds up what nodes say of one ref.
-type statusTally struct {
-	client *Client
-	// onlyEnding says that the caller waits for an ending, and so cares only for its receipt, or for word that the
-	// receipt has been pruned.
-	onlyEnding bool
-
-	proven Status // the furthest status that came with a receipt
-	// reached has the nodes that have given no ending, by the stage that they give. height is the lowest height that
-	// any of them gives.
-	reached             map[v1.Stage]stake.Set
-	height              uint64
-	answered, neverUsed stake.Set
-}
-
-func (t *statusTally) hear(from stake.Index, said nodeStatus) need {
-	if said.ended() {
-		t.proven = said.Status
-		return needNothing
-	}
-	t.answered.Add(from)
-	if said.Receipt != nil && said.Height > t.proven.Height {
-		t.proven = said.Status
-	}
-	nodes := t.reached[said.Stage]
-	nodes.Add(from)
-	t.reached[said.Stage] = nodes
-	if said.Height > 0 && (t.height == 0 || said.Height < t.height) {
-		t.height = said.Height
-	}
-	if said.Stage == v1.Stage_STAGE_UNKNOWN && said.forgotten == 0 {
-		t.neverUsed.Add(from)
-	}
-	// While the nodes disagree and no answer is credible, more stake must be asked: a liar's answer may be all that
-	// keeps the true answer short of a third of stake.
-	if _, err := t.result(); err == ErrUnconfirmed && !(t.onlyEnding && t.reached[v1.Stage_STAGE_FINAL] == nil) {
-		return needWitnesses
-	}
-	return needConnected
-}
-
-// checkNotGivenUp fails if the history lacks a ref that credible nodes say is used, and a migration has given up some of it.
-func (t *statusTally) checkNotGivenUp(inHistory Status) error {
-	before := t.client.refs.givenUpBefore
-	if inHistory.Receipt != nil || before == 0 || !t.client.believes(t.reached[v1.Stage_STAGE_FINAL]) {
-		return nil
-	}
-	return fmt.Errorf("the ref is used, but a migration gave up the receipts from before height %d: look among the open trades and payouts", before)
-}
-
-// result returns the furthest stage that has a receipt, or that credible nodes say the instruction has reached.
-func (t *statusTally) result() (Status, error) {
-	believes, final := t.client.believes, t.reached[v1.Stage_STAGE_FINAL]
-	switch {
-	case t.proven.ended():
-		return t.proven, nil
-	case believes(final):
-		return Status{}, errAskHistory
-	case !believes(t.answered):
-		return Status{}, ErrUnconfirmed
-	case t.proven.Receipt != nil:
-		return t.proven, nil
-	}
-	var thisFar stake.Set
-	thisFar.AddAll(final)
-	for _, stage := range []v1.Stage{v1.Stage_STAGE_OPEN, v1.Stage_STAGE_ATTESTED} {
-		if thisFar.AddAll(t.reached[stage]); believes(thisFar) {
-			return Status{Stage: stage, Height: t.height}, nil
-		}
-	}
-	unknown := t.reached[v1.Stage_STAGE_UNKNOWN]
-	switch {
-	case unknown.Len()+final.Len() < t.answered.Len():
-		return Status{Stage: v1.Stage_STAGE_PENDING}, nil
-	case believes(t.neverUsed):
-		return Status{Stage: v1.Stage_STAGE_UNKNOWN}, nil
-	case believes(without(unknown, t.neverUsed)):
-		return Status{}, errAskHistory
-	}
-	return Status{}, ErrUnconfirmed
 }
 
 // askForStatuses passes on what one node after another says of some refs, until hear has heard enough or all have had a
@@ -273,19 +193,27 @@ func (n *Connection) statuses(ctx context.Context, signer instruction.Signer, re
 	}
 	said := make([]nodeStatus, len(refs))
 	for i, status := range response.Statuses {
-		said[i] = nodeStatus{Status{Stage: status.Stage, Height: status.Height}, status.ForgottenHeight, status.LeastChecked, response.FinalHeight}
-		if proof := proofIn(status); len(proof) > 0 {
-			r, err := n.receiptOfRef(ctx, proof, signer.Member, refs[i])
-			if err != nil {
-				return nil, err
-			}
-			said[i].Status = statusBy(r)
-		} else if !slices.Contains(stagesOfRefs, status.Stage) {
-			return nil, fmt.Errorf("%w: no ref is at %v", ErrForged, status.Stage)
+		if said[i], err = n.readStatus(ctx, status, signer.Member, refs[i], response.FinalHeight); err != nil {
+			return nil, err
 		}
-		if said[i].ended() {
-			said[i].asOf = timeless
+	}
+	return said, nil
+}
+
+// readStatus verifies any receipt in what a node has said of a member's ref, at a final height.
+func (n *Connection) readStatus(ctx context.Context, status *v1.InstructionStatus, member uint64, ref string, asOf uint64) (nodeStatus, error) {
+	said := nodeStatus{Status{Stage: status.Stage, Height: status.Height}, status.ForgottenHeight, status.LeastChecked, asOf}
+	if proof := proofIn(status); len(proof) > 0 {
+		r, err := n.receiptOfRef(ctx, proof, member, ref)
+		if err != nil {
+			return nodeStatus{}, err
 		}
+		said.Status = statusBy(r)
+	} else if !slices.Contains(stagesOfRefs, status.Stage) {
+		return nodeStatus{}, fmt.Errorf("%w: no ref is at %v", ErrForged, status.Stage)
+	}
+	if said.ended() {
+		said.asOf = timeless
 	}
 	return said, nil
 }

@@ -45,7 +45,7 @@ func (c *Client) Submit(ctx context.Context, in *instruction.Instruction, done f
 }
 
 // SubmitForFirst is like Submit, for a caller that won't wait for a trade that stays open. done gets the first receipt
-// that comes, which may be a step.
+// that comes, which may be a step. A repeat's step is fresh, like a read, or done gets a *StaleStepError.
 func (c *Client) SubmitForFirst(ctx context.Context, in *instruction.Instruction, done func(*receipt.Receipt, error), options ...SubmitOption) error {
 	return c.submit(caller{ctx: ctx, first: done}, in, options)
 }
@@ -76,12 +76,12 @@ func (c *Client) submit(by caller, in *instruction.Instruction, options []Submit
 	return c.withSlots(by.ctx, 1, func() { c.sendOrWithhold(it, chosen.route, signedAt, deadline) })
 }
 
-// Forward is like SubmitForFirst, for an envelope that has been sealed elsewhere. It calls done once for each index. If
+// Forward is like SubmitForFirst, for an envelope that has been sealed elsewhere, but a step may be old. It calls done once for each index. If
 // the client has a dispatcher for the sender, or is given one here, that signs in place of any dispatch that it has.
 func (c *Client) Forward(ctx context.Context, e *instruction.Envelope, done func(index int, _ *receipt.Receipt, _ error), dispatcher ...instruction.Signer) error {
 	items, shared := make([]*item, len(e.Bodies)), order{sender: e.Sender(), fixed: true, submittedAt: c.now().UnixMilli()}
 	for i := range items {
-		items[i] = &item{order: shared, caller: caller{ctx: ctx, first: func(r *receipt.Receipt, err error) { done(i, r, err) }}}
+		items[i] = &item{order: shared, caller: caller{ctx: ctx, isForwarded: true, first: func(r *receipt.Receipt, err error) { done(i, r, err) }}}
 	}
 	c.enclose(items, e.Sealed, max(shared.submittedAt, e.SignedAt), dispatcher...)
 	if len(items) == 1 {

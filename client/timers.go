@@ -32,6 +32,8 @@ const (
 	calmReview = 5 * reviewInterval / 2
 	// freshnessPoll is how often a read that waits for a fresh block looks for one.
 	freshnessPoll = 5 * time.Millisecond
+	// clockMemory is for how long a node that has gone still has a say in whether a block is fresh.
+	clockMemory = 30 * time.Second
 	// slackMemory is for about how long the client makes allowance for having been held up itself.
 	slackMemory = time.Second
 	// sweepInterval is how often the client looks for inquiries that nobody needs any more, and for handovers to save.

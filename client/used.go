@@ -41,13 +41,13 @@ func (c *Client) Used(ctx context.Context, signer instruction.Signer, refs []str
 func (c *Client) used(ctx context.Context, signer instruction.Signer, refs []string) (map[string]bool, error) {
 	used := map[string]bool{}
 	for some := range slices.Chunk(refs, maxInquiries) {
-		tallies, err := withFloor(c, func(floor uint64) ([]statusTally, error) { return c.tallyStatuses(ctx, signer, some, floor) })
+		tallies, err := c.tallyStatuses(ctx, signer, some)
 		if err != nil {
 			return nil, err
 		}
 		for i, ref := range some {
 			status, err := tallies[i].result()
-			used[ref] = status.Receipt != nil || status.Stage == v1.Stage_STAGE_OPEN || c.believes(tallies[i].reached[v1.Stage_STAGE_FINAL])
+			used[ref] = tallies[i].proven.Receipt != nil || status.Stage == v1.Stage_STAGE_OPEN || c.believes(tallies[i].reached[v1.Stage_STAGE_FINAL])
 			if err == errAskHistory && !used[ref] {
 				status.Height, err = c.FirstUse(ctx, signer, ref)
 				used[ref] = status.Height > 0
@@ -60,10 +60,15 @@ func (c *Client) used(ctx context.Context, signer instruction.Signer, refs []str
 	return used, nil
 }
 
-func (c *Client) tallyStatuses(ctx context.Context, signer instruction.Signer, refs []string, floor uint64) ([]statusTally, error) {
+// tallyStatuses returns the tallies even if it fails, since some may have their answers.
+func (c *Client) tallyStatuses(ctx context.Context, signer instruction.Signer, refs []string) ([]statusTally, error) {
+	return withFloor(c, func(floor uint64) ([]statusTally, error) { return c.tallyAbove(ctx, signer, refs, floor) })
+}
+
+func (c *Client) tallyAbove(ctx context.Context, signer instruction.Signer, refs []string, floor uint64) ([]statusTally, error) {
 	tallies := make([]statusTally, len(refs))
 	for i := range tallies {
-		tallies[i] = statusTally{client: c, reached: map[v1.Stage]stake.Set{}}
+		tallies[i] = *newStatusTally(c, floor)
 	}
 	ask := func(ctx context.Context, n *Connection) ([]nodeStatus, uint64, error) {
 		said, err := n.statuses(ctx, signer, refs, 0)
@@ -82,5 +87,9 @@ func (c *Client) tallyStatuses(ctx context.Context, signer instruction.Signer, r
 		}
 		return left
 	}
-	return tallies, (&canvass[[]nodeStatus]{timeout: queryTimeout, ask: notBelow(floor, ask), hear: hear}).run(ctx, c)
+	err := (&canvass[[]nodeStatus]{timeout: queryTimeout, ask: notBelow(floor, ask), hear: hear}).run(ctx, c)
+	if !slices.ContainsFunc(tallies, func(t statusTally) bool { return !t.excuses(err) }) {
+		err = nil
+	}
+	return tallies, err
 }

@@ -23,6 +23,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/cli/clitest"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 	"github.com/tidewater-clearing/tidewater/proto/tidewater/v1/tidewaterv1connect"
@@ -43,7 +44,7 @@ func (r *freshRun) readTime() time.Duration {
 const openingBonds, openingAssets = 1_000_000, 2
 
 func (r *freshRun) reads() []*freshRead {
-	all := slices.Concat(r.commandReads(), r.clientReads(), r.apiReads(), []*freshRead{r.gatewayRead()})
+	all := slices.Concat(r.commandReads(), r.clientReads(), r.apiReads(0), r.apiReads(slowClock), []*freshRead{r.gatewayRead()})
 	if *freshTypeScript {
 		all = append(all, r.typeScriptReads()...)
 	}
@@ -146,6 +147,19 @@ func (r *freshRun) clientReads() (all []*freshRead) {
 	add("LookUp", transfers, func(ctx context.Context, c *client.Client, least int64) (int64, error) {
 		return shown(c.LookUp(ctx, r.signer, refOf(transfers, least)))(func(use client.Use) int64 { return ifFound(use.Receipt != nil, least) })
 	})
+	hasEnded := func(r *receipt.Receipt, least int64) int64 { return ifFound(r != nil && r.Outcome.Ended(), least) }
+	add("Instruct again", endedTrades, func(ctx context.Context, c *client.Client, least int64) (int64, error) {
+		newest, err := c.Instruct(ctx, change(endedTrades, least), r.seller)
+		return hasEnded(newest, least), err
+	})
+	add("Void", endedTrades, func(ctx context.Context, c *client.Client, least int64) (int64, error) {
+		newest, err := c.Void(ctx, r.seller, refOf(endedTrades, least))
+		return hasEnded(newest, least), err
+	})
+	add("Status of a trade", endedTrades, func(ctx context.Context, c *client.Client, least int64) (int64, error) {
+		status, err := c.Status(ctx, r.seller, refOf(endedTrades, least))
+		return hasEnded(status.Receipt, least), err
+	})
 	add("FirstUse", transfers, func(ctx context.Context, c *client.Client, least int64) (int64, error) {
 		return shown(c.FirstUse(ctx, r.signer, refOf(transfers, least)))(func(height uint64) int64 { return ifFound(height > 0, least) })
 	})
@@ -194,8 +208,10 @@ func (r *freshRun) clientReads() (all []*freshRead) {
 	return all
 }
 
-// apiReads give no time, so the nodes go by their own clocks.
-func (r *freshRun) apiReads() (all []*freshRead) {
+const slowClock = 2 * time.Minute
+
+// apiReads give a time that is slow by so much, or none.
+func (r *freshRun) apiReads(slow time.Duration) (all []*freshRead) {
 	type service = tidewaterv1connect.DeskServiceClient
 	web, tokens := &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}}}, make([]string, len(r.targets))
 	for i, node := range r.targets {
@@ -204,11 +220,14 @@ func (r *freshRun) apiReads() (all []*freshRead) {
 		tokens[i] = must.Get(c.Connect(node).Token(r.Context(), r.signer, 23*time.Hour))
 	}
 	add := func(name string, of counter, count func(context.Context, service, int64) (int64, error)) {
-		all = append(all, &freshRead{name: "the API's " + name, of: of, count: func(ctx context.Context, target int, least int64) (int64, error) {
+		all = append(all, &freshRead{name: fmt.Sprintf("the API's %s, %v slow", name, slow), of: of, count: func(ctx context.Context, target int, least int64) (int64, error) {
 			ctx, cancel := context.WithTimeout(ctx, r.readTime())
 			defer cancel()
 			ctx, call := connect.NewClientContext(ctx)
 			call.RequestHeader().Set("Authorization", "Bearer "+tokens[target])
+			if slow > 0 {
+				call.RequestHeader().Set(access.SentAtHeader, access.MomentOf(time.Now().Add(-slow)).String())
+			}
 			return count(ctx, tidewaterv1connect.NewDeskServiceClient(web, r.urlOf(target)), least)
 		}})
 	}
@@ -316,7 +335,7 @@ func (r *freshRun) typeScriptReads() (all []*freshRead) {
 		}
 	})
 	r.Cleanup(func() { routing.Wait(); reader.Wait() })
-	for name, of := range map[string]counter{"feed": heights, "openTrades": heldTrades, "assets": registrations, "members": admissions, "calendar": holidays} {
+	for name, of := range map[string]counter{"feed": heights, "openTrades": heldTrades, "assets": registrations, "members": admissions, "calendar": holidays, "void": endedTrades} {
 		answered := make(chan answer, 1)
 		waiting.Store(name, answered)
 		all = append(all, &freshRead{name: "TypeScript's " + name, of: of, count: func(ctx context.Context, target int, least int64) (int64, error) {

@@ -20,11 +20,12 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/testkit"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 	"github.com/tidewater-clearing/tidewater/keys"
+	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
 // On real processes, one desk makes changes of every kind, each of which adds one to a count that some reads show. Readers note
-// the count that had receipts before they began, and ask only one node, which they trust, and which suffers the faults. All
-// the clocks are this machine's, so no read that succeeds may show less.
+// the count that had receipts before they began, and ask only one node, which they trust, and which suffers the faults. The
+// nodes' clocks are this machine's, so no read that succeeds may show less, even if its reader's clock is slow.
 
 var (
 	freshFaults     = flag.Int("fresh.faults", 5, "how many faults TestEveryReadIsFreshOrFails plays; the first five are one of each kind")
@@ -42,6 +43,7 @@ const (
 	registrations
 	users
 	holidays
+	endedTrades
 	heights
 	counters
 )
@@ -51,11 +53,11 @@ const maxHolidays = 300
 
 type freshRun struct {
 	*testing.T
-	dir       string
-	cluster   *devnet.Cluster
-	signer    instruction.Signer
-	confirmed [counters]atomic.Int64
-	isFaulty  atomic.Bool
+	dir            string
+	cluster        *devnet.Cluster
+	signer, seller instruction.Signer
+	confirmed      [counters]atomic.Int64
+	isFaulty       atomic.Bool
 	// targets are the nodes that the readers ask: two relays, and an observer.
 	targets []client.Node
 }
@@ -101,6 +103,7 @@ func startFreshRun(t *testing.T) *freshRun {
 	t.Cleanup(r.cluster.Close)
 	must.Do(r.cluster.Start())
 	r.signer = must.Get(keys.Open(r.cluster.MemberKeyPath(1)))
+	r.seller = must.Get(keys.Open(r.cluster.MemberKeyPath(3)))
 	r.targets = append(r.cluster.Nodes([]int{2, 3}), r.cluster.Observers[0].Node)
 	for i := range r.targets {
 		r.targets[i].Own = true
@@ -114,14 +117,17 @@ func (r *freshRun) newClient(nodes ...client.Node) *client.Client {
 	return c
 }
 
-func refOf(of counter, number int64) string { return fmt.Sprintf("%c-%06d", "THMBUD"[of], number) }
+func refOf(of counter, number int64) string { return fmt.Sprintf("%c-%06d", "THMBUDE"[of], number) }
 
 func change(of counter, number int64) *instruction.Instruction {
 	in := &instruction.Instruction{Ref: refOf(of, number), By: 1}
 	switch of {
-	case transfers, heldTrades:
-		in.Kind, in.ISIN, in.Quantity, in.Schedule.Hold = instruction.FOP, devnetBond, 1, of == heldTrades
+	case transfers, heldTrades, endedTrades:
+		in.Kind, in.ISIN, in.Quantity, in.Schedule.Hold = instruction.FOP, devnetBond, 1, of != transfers
 		in.From, in.To = instruction.Account{Member: 1, ID: "1"}, instruction.Account{Member: 2, ID: "1"}
+		if of == endedTrades { // These are another member's, so that they add to no other count.
+			in.From.Member, in.To.Member = 3, 4
+		}
 		in.By, in.Expiry = 0, time.Now().Add(24*time.Hour).UnixMilli()
 	case admissions:
 		in.Kind, in.Subject, in.Key = instruction.Admit, uint64(100+number), ledgertest.Key(uint64(100+number), 0)
@@ -137,6 +143,22 @@ func change(of counter, number int64) *instruction.Instruction {
 	return in
 }
 
+// make returns the receipt of one change. A trade that is to end is first open for a block.
+func (r *freshRun) make(ctx context.Context, c *client.Client, of counter, number int64) (*receipt.Receipt, error) {
+	in := change(of, number)
+	if of != endedTrades {
+		return c.Instruct(ctx, in, r.signer)
+	}
+	if _, err := c.Instruct(ctx, in, r.seller); err != nil {
+		return nil, err
+	}
+	if _, err := c.Instruct(ctx, &instruction.Instruction{Kind: instruction.Release, Ref: "R" + in.Ref, By: 3, Target: in.Ref}, r.seller); err != nil {
+		return nil, err
+	}
+	ending, err := c.Await(ctx, r.seller, in.Ref)
+	return ending.AsReceipt(), err
+}
+
 // write makes one change of each kind after another, through any node.
 func (r *freshRun) write(ctx context.Context) {
 	c := r.newClient(r.cluster.Nodes([]int{0, 1, 2, 3})...)
@@ -145,7 +167,7 @@ func (r *freshRun) write(ctx context.Context) {
 	for of := range heights {
 		kinds.Go(func() {
 			for number := int64(1); of != holidays || number <= maxHolidays; number++ {
-				receipt, err := c.Instruct(ctx, change(of, number), r.signer)
+				receipt, err := r.make(ctx, c, of, number)
 				if err != nil || receipt.Outcome.Refused() {
 					if ctx.Err() == nil {
 						r.Errorf("%s: %v, %v", refOf(of, number), receipt, err)

@@ -27,8 +27,9 @@ class Api:
             self.connection = http.client.HTTPConnection(address, timeout=timeout)
 
     def post(self, name: str, body: bytes, kind: str, token: str) -> http.client.HTTPResponse:
-        # So early a time has the node wait for no block, which lets the checker see what it says during faults too.
-        headers = {"Content-Type": kind, "Tidewater-Sent-At": "1"} | ({"Authorization": f"Bearer {token}"} if token else {})
+        # These times have the node wait for no block, which lets the checker see what it says during faults too.
+        sent_at = "1" if name == "Submit" else "0"
+        headers = {"Content-Type": kind, "Tidewater-Sent-At": sent_at} | ({"Authorization": f"Bearer {token}"} if token else {})
         self.connection.request("POST", f"/tidewater.v1.DeskService/{name}", body, headers)
         return self.connection.getresponse()
 

@@ -51,7 +51,10 @@ type sentLongAgo struct{ http.RoundTripper }
 func (s sentLongAgo) RoundTrip(request *http.Request) (*http.Response, error) {
 	if _, isSet := request.Header[access.SentAtHeader]; !isSet {
 		request = request.Clone(request.Context())
-		request.Header.Set(access.SentAtHeader, "1")
+		request.Header.Set(access.SentAtHeader, "0") // To a read, any block will do.
+		if strings.HasSuffix(request.URL.Path, "/Submit") {
+			request.Header.Set(access.SentAtHeader, "1")
+		}
 	}
 	return s.RoundTripper.RoundTrip(request)
 }

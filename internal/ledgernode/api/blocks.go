@@ -39,6 +39,7 @@ func (s *Server) Attested(header chain.Header) {
 func (s *Server) Finalized(block chain.FinalBlock) {
 	s.Attested(block.Finality.Headers[len(block.Finality.Headers)-1])
 	s.reports.add(report{v1.Stage_STAGE_FINAL, block.Header})
+	s.chainClock.note(block.Time)
 }
 
 func (l *reportLog) add(r report) {

@@ -61,10 +61,19 @@ func (s *Server) askedAt(ctx context.Context, question read) (access.Moment, err
 	case isPaged && len(paged.GetPageToken()) > 0: // All the pages are as of the first one's block.
 		return access.Whenever, nil
 	case said == "":
-		return access.MomentOf(s.backend.Now()), nil
+		return s.present(), nil
 	default:
-		return s.parseMoment(said)
+		asked, err := s.parseMoment(said)
+		if err != nil || asked == access.Whenever {
+			return asked, err
+		}
+		return max(asked, s.present()), nil // The caller's clock may be slow.
 	}
+}
+
+// present returns the time by which this node judges freshness.
+func (s *Server) present() access.Moment {
+	return access.MomentOf(s.chainClock.latest())
 }
 
 func (s *Server) parseMoment(header string) (access.Moment, error) {

@@ -82,6 +82,20 @@ func TestAReadOfAnOldLedgerFails(t *testing.T) {
 	d := newOldDesk(t)
 	reads := d.unprovenReads("", false)
 	reads["GetStatus, by the caller's clock"] = d.unprovenReads(fmt.Sprint(time.Now().Unix()), false)["GetStatus"]
+	reads["GetStatus, by a slow clock"] = d.unprovenReads(fmt.Sprint(d.StoppedAt.Unix()), false)["GetStatus"]
+	reads["Feed, by a slow clock"] = d.unprovenReads(fmt.Sprint(d.StoppedAt.Unix()), false)["Feed"]
+	ahead := newDesk(t)
+	ahead.Lag, ahead.RunsAhead = -time.Hour, true
+	ahead.finalize(ahead.Transfer("settled", 1))
+	reads["ListMembers, of a chain whose time is ahead"] = func() (any, error) {
+		for range 100 { // Its block is fresh for an interval and the tolerance.
+			if answer, err := ahead.unprovenReads("", false)["ListMembers"](); err != nil {
+				return answer, err
+			}
+			time.Sleep(100 * time.Millisecond)
+		}
+		return "always fresh", nil
+	}
 	reads["GetAuthorisation"] = func() (any, error) {
 		return d.GetAuthorisation(d.sentAt(""), &v1.GetAuthorisationRequest{Sender: 1, Ref: "other"})
 	}

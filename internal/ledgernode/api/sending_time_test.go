@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 )
 
@@ -40,6 +41,23 @@ func TestAKeptRequestDoesNotSettleAfterItsExpiryThoughAllOtherClocksAreSlow(t *t
 		if response, err := d.Submit(d.sentAt(header), request); err != nil || response.Statuses[0].Outcome != "expired" {
 			t.Errorf("with %q it gives %v, %v", header, response, err)
 		}
+	}
+}
+
+// The chain's time is a minute behind. A caller sends what has expired, and says truly when. The relay puts the time of
+// the signature in its place, and an honest node can't tell that from a call which was slow to arrive.
+func TestAKeptRequestDoesNotSettleAfterItsExpiryThoughItsRelayIsFaulty(t *testing.T) {
+	if openbug.Fails(t, 1467, "it is settled") {
+		return
+	}
+	d := newDesk(t)
+	d.Lag = time.Minute
+	d.finalize()
+	d.Run(50 * time.Millisecond)
+	signed := time.Now().Add(-time.Minute)
+	request := &v1.SubmitRequest{Instructions: [][]byte{d.signedAt("late", signed, signed.Add(55*time.Second)).Encode()}, WaitMs: 60_000}
+	if response := must.Get(d.Submit(d.sentAt(fmt.Sprint(signed.Unix())), request)); response.Statuses[0].Outcome != "expired" {
+		t.Errorf("it is %s", response.Statuses[0].Outcome)
 	}
 }
 

@@ -115,6 +115,9 @@ type Backend struct {
 	Interceptors []connect.Interceptor
 	// Now, if not nil, replaces the wall clock in the checks of signing times, tokens, permits and freshness.
 	Now func() time.Time
+	// DatedAhead, if not nil, replaces the clock tolerance as how far ahead a block may be dated. It is for tests
+	// that date a block ahead so that it stays fresh.
+	DatedAhead func() time.Duration
 }
 
 // TLS holds the node's keys for the API. The certificate is optional.
@@ -126,12 +129,13 @@ type TLS struct {
 // A Server answers desks. Its exported methods are those of the schema, and
 // those for the node: Serve, Attested, Finalized, Qualify and FeedStats. OpenSession and Resolve are for the simulator.
 type Server struct {
-	backend   Backend
-	waiting   waitingList
-	taken     recentNames
-	sentinels sentinels
-	reports   reportLog
-	feeds     feeds
+	backend    Backend
+	waiting    waitingList
+	taken      recentNames
+	sentinels  sentinels
+	reports    reportLog
+	feeds      feeds
+	chainClock *chainClock
 	// deliveringSince is when the server began to match the newest final blocks with those who wait, or nil if it has finished.
 	deliveringSince atomic.Pointer[time.Time]
 
@@ -163,8 +167,11 @@ func New(backend Backend) *Server {
 	if backend.Now == nil {
 		backend.Now = time.Now
 	}
+	if backend.DatedAhead == nil {
+		backend.DatedAhead = func() time.Duration { return backend.Network.Parameters.ClockTolerance.Duration() }
+	}
 	return &Server{
-		backend: backend,
+		backend: backend, chainClock: &chainClock{now: backend.Now, tolerance: backend.DatedAhead},
 		waiting: waitingList{watches: newWatchIndex(), sessions: map[*session]bool{}, followers: newFollowers()},
 		streams: newLimiter(maxStreams), calls: newLimiter(maxCalls), bytes: newByteLimiter(),
 		awaited: waitingRoom{byAddress: map[netip.Prefix]int{}}, listing: newMemberQueue(), recalling: newMemberQueue(), tailing: newMemberQueue(),

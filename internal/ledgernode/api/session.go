@@ -164,6 +164,7 @@ func (s *Server) answer(desk *session, request *v1.SettleRequest, hold func(byte
 			acknowledgement.Retry.AfterMs = max(acknowledgement.Retry.AfterMs, wait)
 		}
 	}
+	acknowledgement.ClockMs = int64(s.present())
 	return desk.send(&v1.SettleResponse{Event: &v1.SettleResponse_Acknowledgement{Acknowledgement: acknowledgement}})
 }
 

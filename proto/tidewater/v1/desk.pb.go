@@ -1474,7 +1474,9 @@ type Acknowledgement struct {
 	// Answers `room`: the node would refuse that submission. Ask again in a moment, which costs far less than to send it.
 	Full bool `protobuf:"varint,10,opt,name=full,proto3" json:"full,omitempty"`
 	// With `full` or `retry`: how long to wait before asking for `room` again. It grows with the number of members that are asking.
-	AskAfterMs    uint32 `protobuf:"varint,11,opt,name=ask_after_ms,json=askAfterMs,proto3" json:"ask_after_ms,omitempty"`
+	AskAfterMs uint32 `protobuf:"varint,11,opt,name=ask_after_ms,json=askAfterMs,proto3" json:"ask_after_ms,omitempty"`
+	// The node's time, in Unix milliseconds. A caller whose own clock is earlier judges by this whether a block is fresh.
+	ClockMs       int64 `protobuf:"varint,12,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1568,6 +1570,13 @@ func (x *Acknowledgement) GetFull() bool {
 func (x *Acknowledgement) GetAskAfterMs() uint32 {
 	if x != nil {
 		return x.AskAfterMs
+	}
+	return 0
+}
+
+func (x *Acknowledgement) GetClockMs() int64 {
+	if x != nil {
+		return x.ClockMs
 	}
 	return 0
 }
@@ -4656,7 +4665,7 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\task_again\x18\x04 \x01(\x04H\x00R\baskAgain\x12,\n" +
 	"\x04tail\x18\x05 \x01(\v2\x16.tidewater.v1.TailPageH\x00R\x04tail\x12\x14\n" +
 	"\x04busy\x18\x06 \x01(\bH\x00R\x04busyB\a\n" +
-	"\x05event\"\xaa\x04\n" +
+	"\x05event\"\xc5\x04\n" +
 	"\x0fAcknowledgement\x12\x1e\n" +
 	"\n" +
 	"submission\x18\x01 \x01(\x04R\n" +
@@ -4673,7 +4682,8 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\x04full\x18\n" +
 	" \x01(\bR\x04full\x12 \n" +
 	"\fask_after_ms\x18\v \x01(\rR\n" +
-	"askAfterMs\x1aW\n" +
+	"askAfterMs\x12\x19\n" +
+	"\bclock_ms\x18\f \x01(\x03R\aclockMs\x1aW\n" +
 	"\x0fRejectionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12.\n" +
 	"\x05value\x18\x02 \x01(\v2\x18.tidewater.v1.FieldErrorR\x05value:\x028\x01\x1a<\n" +

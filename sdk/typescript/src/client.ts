@@ -18,6 +18,7 @@ import { type Ending, type Receipt, type Step, Verifier, usedItsRef } from "./re
 import { type Asset, type Member, parseAsset, parseMember } from "./register.js";
 import { type FeedOptions, FeedReader } from "./sources.js";
 import { type Statement, openProof, openStatement, readList } from "./statement.js";
+import { newestReceipt } from "./steps.js";
 import type { OpenTrade } from "./trades.js";
 import { check, checkNames, checkRecord, fromBase64, toBase64URL } from "./wire.js";
 
@@ -116,7 +117,13 @@ export class Client {
     if (toSign.length === 0 && wasSignedEarlier(instruction) && !(await this.nodes.awaitTime(earliest - 1n, signal))) {
       throw new Undecided("it was signed earlier, and was not sent, since the chain's time is behind this clock");
     }
-    return this.desk.carryOut(new Order(instruction, signers, this.readers, fixed, signal, onStep, sentAtMs));
+    const [order, freshness] = [new Order(instruction, signers, this.readers, fixed, signal, onStep, sentAtMs), this.beginRead()];
+    try {
+      return await this.desk.carryOut(order);
+    } catch (error) {
+      if (!(error instanceof RefUsed) || error.first.status === "final") throw error;
+      throw new RefUsed(await newestReceipt(this.nodes, freshness, order.reader!, error.first, signal), terms);
+    }
   }
 
   /** submit is transfer without keys. An old ref may then stay undecided. Unless the client has one of `readers` for it, an open trade must be asked about again and again. */
@@ -159,8 +166,8 @@ export class Client {
     if (!options.follow || history.restarts.length < history.confirmedCount) await learnNewestBlock(this.nodes, options.signal ?? AbortSignal.timeout(defaultWaitMs));
     checkRestarts(history, options.from ?? {});
     const last = yield* new FeedReader(this.nodes, signer, options).pages();
-    if (freshness.accepts(last.head)) return;
     await freshness.reach(options.signal);
+    if (this.allowStale || last.head.timeMs >= this.nodes.chainTimeMs) return;
     yield* new FeedReader(this.nodes, signer, { ...options, from: last.next }).pages();
   }
 

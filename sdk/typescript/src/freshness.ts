@@ -1,5 +1,6 @@
 // A read is fresh, or it fails: docs/trust.md. A node that is cut off can't know it, but no block opens before an interval
 // after its parent's time. So a final block whose successor was not yet due when the read began has all that was confirmed by then.
+// This machine's clock may be slow, so each read also has a node show a block that is fresh by its own.
 
 import { Stale } from "./errors.js";
 import type { FinalBlock } from "./finality.js";
@@ -17,7 +18,7 @@ export class Freshness {
     this.askedMs = allowStale ? 0 : Date.now();
   }
 
-  accepts(block?: FinalBlock): boolean {
+  private accepts(block?: FinalBlock): boolean {
     const { epoch, parameters } = this.nodes.verifier.history.latest;
     // After a block of any other electorate, the interval may have been another.
     const intervalMs = block?.electorate === 2 * epoch ? parameters.block_interval_ms : 0;
@@ -28,14 +29,16 @@ export class Freshness {
   async reach(signal?: AbortSignal, from = this.nodes.line): Promise<void> {
     const [open, calls, lateAt] = [new Set<string>(), new AbortController(), performance.now() + patienceMs];
     let [failure, wake]: [unknown, () => void] = [undefined, () => {}];
+    let isFreshForNode = this.askedMs === 0;
+    const isReached = () => isFreshForNode && this.accepts(this.nodes.newest);
     const ask = async (node: string) => {
       open.add(node);
-      await this.nodes.learnNewest(node, calls.signal, {}, this.askedMs).catch((error) => (failure = error));
+      await this.nodes.learnNewest(node, calls.signal, {}, this.askedMs).then(() => (isFreshForNode = true), (error) => (failure = error));
       open.delete(node);
-      if (this.accepts(this.nodes.newest)) wake();
+      if (isReached()) wake();
     };
     try {
-      for (let turn = 0; !this.accepts(this.nodes.newest); turn++) {
+      for (let turn = 0; !isReached(); turn++) {
         this.nodes.stopped.throwIfAborted();
         if (signal?.aborted || performance.now() >= lateAt) throw new Stale(this.nodes.newest, failure ?? signal?.reason);
         if (!open.has(from[turn % from.length])) void ask(from[turn % from.length]);

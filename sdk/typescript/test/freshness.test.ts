@@ -26,6 +26,18 @@ test("a read counts only until the next block is due, unless it may be stale", a
   assert.deepEqual(await dashboard.members(node), []);
 });
 
+test("a block that is fresh by a slow clock counts only if a node finds it fresh too", async (t) => {
+  const clock = mock.method(Date, "now", () => dueMs - 120_000);
+  t.after(() => clock.mock.restore());
+  let isStale = false;
+  const post: Post = (url, body, signal, headers, ...rest) =>
+    isStale && Number(headers?.["Tidewater-Sent-At"]) > 0 ? Promise.reject(new Error("stale")) : postAt(block.height)(url, body, signal, headers, ...rest);
+  const client = new Client({ genesis, nodes: [node], post });
+  assert.deepEqual(await client.members(node), []);
+  isStale = true;
+  await assert.rejects(client.members(node, AbortSignal.timeout(500)), Stale);
+});
+
 test("a statement for which no height is given is of a fresh block", async (t) => {
   const clock = mock.method(Date, "now", () => dueMs - 1);
   t.after(() => clock.mock.restore());

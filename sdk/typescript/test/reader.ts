@@ -5,9 +5,13 @@ import { createInterface } from "node:readline";
 import { type Archive, Client, parseGenesis, signerFromFile } from "../src/index.js";
 import { observerNumber, pinnedPost } from "../src/pinned.js";
 
+const trueNow = Date.now;
+Date.now = () => trueNow() - 120_000; // The nodes' clocks are right.
+
 const [directory, observerKey, ...urls] = process.argv.slice(2);
 const read = (path: string) => readFileSync(`${directory}/${path}`, "utf8");
 const [genesis, signer] = [parseGenesis(read("genesis.json")), signerFromFile(read("members/1.key"))];
+const seller = signerFromFile(read("members/3.key"));
 const keys = [...JSON.parse(read("genesis.json")).validators.slice(2).map((each: any) => each.network_key), observerKey];
 const nodes: Archive[] = urls.map((node, i) => ({ node, validator: i < 2 ? 2 + i : observerNumber(observerKey) }));
 const clients = nodes.map((node, i) => new Client({ genesis, nodes: [node], own: [keys[i]], post: pinnedPost(genesis, i < 2 ? [] : [observerKey]) }));
@@ -18,6 +22,7 @@ const calls: Record<string, (client: Client, at: Archive, least: number, signal:
     for await (const page of client.feed(signer, { from: { height: BigInt(least) }, signal })) complete = page.complete.height;
     return Number(complete);
   },
+  void: async (client, _, least, signal) => ((await client.void(seller, `E-${String(least).padStart(6, "0")}`, signal)).status === "final" ? least : 0),
   openTrades: async (client, at, _, signal) => (await client.openTrades(at, signer, undefined, signal)).length,
   assets: async (client, at, _, signal) => (await client.assets(at.node, undefined, signal)).length - 2,
   members: async (client, at, _, signal) => (await client.members(at.node, signal)).length - 4,

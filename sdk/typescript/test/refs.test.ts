@@ -212,6 +212,24 @@ test("on a real network that forgets refs", { timeout: 300_000 }, async (t) => {
     });
   }
 
+  await t.test("one node's old step is not the answer for a ref that other terms have used", async () => {
+    const client = devnet.client();
+    const [{ ending }, kept] = await Promise.all([openTrade(client, held("G-1")), openTrade(client, held("G-2"))]);
+    let old = "";
+    const recording: Post = (url, ...rest) => honest(url, ...rest).then((answer) => (url.endsWith("GetStatus") && answer.includes("stepReceipt") ? (old = answer) : answer));
+    assert.equal((await clientWith(recording).void(desk, "G-1")).status, "open");
+    await release("G-1");
+    await ending;
+    const liar: Post = async (url, ...rest) => {
+      if (!url.startsWith(nodes[0])) return setTimeout(url.endsWith("Submit") ? 1000 : 0).then(() => honest(url, ...rest));
+      const answer = await honest(url, ...rest);
+      return url.endsWith("GetStatus") && rest[0].includes("G-1") ? JSON.stringify({ ...JSON.parse(old), finalHeight: "1000000" }) : answer;
+    };
+    assert.deepEqual([(await clientWith(liar).void(desk, "G-1")).status, (await clientWith(liar).void(desk, "G-2")).status], ["final", "open"]);
+    await release("G-2");
+    await kept.ending;
+  });
+
   await t.test("the feed has every outcome once, shows no ref settled twice, and resumes from a cursor", async () => {
     const [client, all] = [devnet.client(), []] as [Client, { number: bigint; terms: Terms; ended: boolean }[]];
     for await (const { outcomes } of client.feed(desk)) all.push(...outcomes.map(({ number, receipt }) => ({ number, terms: receipt.instruction.terms, ended: receipt.status === "final" })));

@@ -40,6 +40,10 @@ type Chain struct {
 	ReplicationDelay time.Duration
 	// Lag is how far blocks are dated behind the clock.
 	Lag time.Duration
+	// Lead is how far the clocks of all nodes are ahead of the desks'. Set it before any call or block.
+	Lead time.Duration
+	// RunsAhead has the nodes take a negative Lag for a fault, as real ones do. Otherwise such a block stays fresh until its time.
+	RunsAhead bool
 	// StoppedAt, if not zero, replaces the clock, so that a block's date doesn't depend on how fast the test runs.
 	StoppedAt time.Time
 	// ClockBudget, if not 0, replaces ledger.Limits.Budget, so that the settlement clock falls behind.
@@ -186,10 +190,17 @@ func (c *Chain) propose(results chain.Results) (*chain.Block, []*mempool.Batch) 
 		batches, digests = append(batches, b), append(digests, b.Digest)
 	}
 	block := c.Child(c.tip, results, digests...)
-	block.Time = uint64(cmp.Or(c.StoppedAt, time.Now()).Add(-c.Lag).UnixMilli())
+	block.Time = uint64(cmp.Or(c.StoppedAt, time.Now()).Add(c.Lead - c.Lag).UnixMilli())
 	c.nameNext(&block.Header)
 	block.Validation = c.Certify(c.ValidationFor(&block.Header))
 	return block, batches
+}
+
+func (c *Chain) datedAhead() time.Duration {
+	if c.RunsAhead {
+		return c.Parameters.ClockTolerance.Duration()
+	}
+	return 100 * 365 * 24 * time.Hour
 }
 
 // Run makes a block at each interval, until the test ends or stop is called.

@@ -96,6 +96,8 @@ func (c *Chain) startNode(self stake.Index, networkKey ed25519.PrivateKey, archi
 	n.ctx, n.kill = context.WithCancel(context.Background())
 	n.server = api.New(api.Backend{
 		Network: c.Network.Network, Self: self, Ledger: n.ledger, Pool: n, ServesObservers: true,
+		Now:          func() time.Time { return time.Now().Add(c.Lead) },
+		DatedAhead:   c.datedAhead,
 		Interceptors: []connect.Interceptor{connect.UnaryInterceptorFunc(n.deny)},
 		Status:       n.status, Evidence: func() []chain.Evidence { return n.Evidence },
 	})

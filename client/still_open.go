@@ -1,0 +1,161 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
+	"github.com/tidewater-clearing/tidewater/receipt"
+)
+
+// A step's receipt proves that an instruction was open, and not that it is. One relay that lies or is cut off can answer a
+// repeat with the step of a trade that has ended since. So a step is a caller's last word only if it came about during the
+// call, or once a fresh read has found nothing later: by a statusTally, or in the history.
+
+// A StaleStepError means that an instruction has been open, and that the client could not learn whether it still is.
+// Like any undecided instruction, it may have settled, or may yet.
+type StaleStepError struct {
+	// Step is true of its own height. It may be of other terms, which have used the ref.
+	Step *receipt.Receipt
+	// Cause is such as ErrStale or ErrUnconfirmed.
+	Cause error
+}
+
+func (e *StaleStepError) Error() string {
+	return fmt.Sprintf("it was %q at height %d, and may have ended since: %v", e.Step.Outcome.String(), e.Step.Height, e.Cause)
+}
+
+func (e *StaleStepError) Unwrap() error { return e.Cause }
+
+// oldStepIn returns the step that an item's last word rests on, if that may be from before the item was submitted, and
+// otherwise nil. The mutex is held.
+func (c *Client) oldStepIn(it *item, r *receipt.Receipt, err error) *receipt.Receipt {
+	if used, is := err.(*RefUsedError); is {
+		r = used.First
+	}
+	if r == nil || r.Outcome.Ended() || it.isForwarded || c.simulation != nil || freshnessOf(it.ctx).asked == access.Whenever {
+		return nil
+	}
+	isOfThisCopy := !it.fixed && bytes.Equal(r.Instruction.AppendBody(nil), it.body) && r.Instruction.SignedAt() >= it.submittedAt
+	// A block that is fresh for an interval later was made after the submission.
+	afterInterval := access.Moment(it.submittedAt + int64(c.table.network.Parameters.BlockInterval))
+	if isOfThisCopy || r.Height > it.floor && c.covers(r.Block, afterInterval) {
+		return nil
+	}
+	return r
+}
+
+// answerWithNewest gives an item's caller the newest receipt of the instruction that has had a step. It returns at once.
+func (c *Client) answerWithNewest(it *item, step *receipt.Receipt) {
+	var once sync.Once
+	answer := func(newest *receipt.Receipt, failure error) {
+		once.Do(func() {
+			switch in := it.instruction(); {
+			case failure != nil:
+				it.end(nil, &StaleStepError{step, failure})
+			case !newest.Instruction.SameTerms(&in):
+				it.end(nil, refUsed(newest, &in))
+			default:
+				it.end(newest, nil)
+			}
+		})
+	}
+	stop := context.AfterFunc(it.ctx, func() { answer(nil, it.ctx.Err()) })
+	reader, hasKey := it.reader(&step.Instruction)
+	if !hasKey {
+		go func() { defer stop(); answer(c.askWithoutKey(it, step)) }()
+		return
+	}
+	q := &inquiry{in: step.Instruction, found: step, asked: access.Moment(it.submittedAt), isMoot: func() bool { return it.ctx.Err() != nil }}
+	q.report = func(failure error) { stop(); answer(q.found, failure) }
+	c.refs.inquire(reader, q)
+}
+
+// bringUpToDate finds the newest receipts of instructions that have had a step, as of a block that is fresh for them all.
+func (s search) bringUpToDate(ctx context.Context, all []*inquiry) error {
+	last := slices.MaxFunc(all, func(a, b *inquiry) int { return cmp.Compare(a.asked, b.asked) })
+	if err := s.network.awaitFresh(context.WithValue(ctx, momentKey{}, last.asked)); err != nil {
+		return err
+	}
+	s.askWhetherOpen(ctx, all)
+	_, rest := split(all, (*inquiry).needsNoScan)
+	s.findEndings(ctx, rest)
+	return nil
+}
+
+// askWhetherOpen asks credible nodes about those inquiries that have found a step under a ref of the signer's.
+func (s search) askWhetherOpen(ctx context.Context, all []*inquiry) {
+	stepped, _ := split(all, func(q *inquiry) bool {
+		return q.found != nil && !q.found.Outcome.Ended() && q.in.RefOf(s.signer.Member) != ""
+	})
+	if len(stepped) == 0 || s.searches.Acquire(ctx, 1) != nil {
+		return
+	}
+	defer s.searches.Release(1)
+	refs := make([]string, len(stepped))
+	for i, q := range stepped {
+		refs[i] = q.in.RefOf(s.signer.Member)
+	}
+	tallies, _ := s.network.tallyStatuses(ctx, s.signer, refs) // The history answers whatever these don't.
+	for i := range tallies {
+		if status, err := tallies[i].result(); err == nil && status.Receipt != nil && s.continues(stepped[i].found, status.Receipt) {
+			stepped[i].found, stepped[i].isOpen = status.Receipt, !status.ended()
+		}
+	}
+}
+
+// continues reports whether a receipt counts as it is, and is a step's own or a later one of the same instruction.
+func (r *refChecker) continues(step, next *receipt.Receipt) bool {
+	return next.Height >= step.Height && next.Instruction.SameTerms(&step.Instruction) && (next.Height == step.Height && !next.Outcome.Ended() || !r.needsEntry(next))
+}
+
+// askWithoutKey is for a caller that may read neither statuses nor a history. It submits the item's copy to credible nodes,
+// which changes nothing, since the ledger has the instruction already.
+func (c *Client) askWithoutKey(it *item, step *receipt.Receipt) (*receipt.Receipt, error) {
+	ctx := context.WithValue(it.ctx, momentKey{}, access.Moment(it.submittedAt))
+	if err := c.awaitFresh(ctx); err != nil {
+		return nil, err
+	}
+	return withFloor(c, func(floor uint64) (*receipt.Receipt, error) {
+		tally := newStatusTally(c, floor)
+		ask := func(ctx context.Context, n *Connection) (nodeStatus, uint64, error) {
+			said, err := n.statusOfCopy(ctx, it, &step.Instruction)
+			return said, said.asOf, err
+		}
+		hear := func(from stake.Index, said nodeStatus) need {
+			if tally.hear(from, said) == needWitnesses {
+				return needWitnesses
+			}
+			return needNothing
+		}
+		if err := (&canvass[nodeStatus]{timeout: queryTimeout, ask: notBelow(floor, ask), hear: hear}).run(ctx, c); err != nil {
+			return nil, err
+		}
+		if status, err := tally.result(); err == nil && status.Receipt != nil && c.refs.continues(step, status.Receipt) {
+			return status.Receipt, nil
+		}
+		return nil, errNeedsKey
+	})
+}
+
+// statusOfCopy submits an item that was sealed by itself.
+func (n *Connection) statusOfCopy(ctx context.Context, it *item, in *instruction.Instruction) (nodeStatus, error) {
+	out := outgoing{SettleRequest: &v1.SettleRequest{Instructions: [][]byte{it.envelope.encoded}}, network: n.client.network, envelopes: []*envelope{it.envelope}}
+	out.relay, _ = n.validator()
+	response, err := n.service().Submit(context.WithValue(ctx, nodeJudgesKey{}, access.Moment(it.submittedAt)), &v1.SubmitRequest{Instructions: out.dispatch().Instructions})
+	if err != nil {
+		return nodeStatus{}, err
+	}
+	if len(response.Statuses) != 1 || response.Statuses[0].Stage == v1.Stage_STAGE_REJECTED {
+		return nodeStatus{}, errors.New("a node has no status of this copy")
+	}
+	return n.readStatus(ctx, response.Statuses[0], in.Sender(), in.Ref, response.FinalHeight)
+}
