@@ -73,7 +73,7 @@ func (p *proposal) propose(command *cobra.Command, request governance.Request) e
 	if err != nil {
 		return err
 	}
-	order := governance.Order{Request: request, Signer: signers[0], Ref: p.ref, Check: func(proposed *governance.Proposal) error {
+	order := governance.Order{Request: request, Signers: signers, Ref: p.ref, Check: func(proposed *governance.Proposal) error {
 		_, err := p.sign(proposed, signers)
 		return err
 	}}
@@ -182,6 +182,11 @@ func (d *delivery) sendAmendment(command *cobra.Command, draft *drafts.Draft, ke
 			return undecided(draft.Ref, printableError{err})
 		}
 		if now, _ := governance.Glance(ctx, c); now != nil && governance.Contains(now.Accepted(), draft.Amendment()) {
+			for _, key := range keys { // It may have been sent with another of these first.
+				if status, _ := c.Status(client.AllowStale(ctx), key, draft.Ref); status.Receipt != nil && status.Receipt.Outcome == instruction.Settled && status.Receipt.Instruction.Amendment == draft.Instruction.Amendment {
+					return d.conclude(command, c, status.Receipt)
+				}
+			}
 			return errors.New("the amendment has been accepted already, with other signatures, so this copy has no receipt")
 		}
 		return fmt.Errorf("%s. If it is still wanted, make it anew, under a new ref: see `tidewater governance`", printable(err.Error()))

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -40,10 +41,13 @@ func (own cosignerRef) check(signer instruction.Signer, version uint32) error {
 // A machine that is offline can still sign, which is as safe.
 func (own cosignerRef) under(command *cobra.Command, d *desk, signer instruction.Signer, in *instruction.Instruction, reserve bool) (instruction.Signer, error) {
 	if own.ref == "" {
-		return signer, own.checkNotUpgraded(command, d, signer)
+		return signer, own.checkNotUpgraded(command, d, signer, in)
 	}
 	var checked instruction.Signer
 	err := d.ifOnline(command, func(ctx context.Context, c *client.Client) (err error) {
+		if err := checkNotSentBefore(ctx, c, signer, in); err != nil {
+			return err
+		}
 		if checked, err = c.Cosigner(ctx, signer, own.ref, in, reserve); err == nil && c.ProtocolVersion() < genesis.Version4 {
 			return errNoCosignerRefs
 		}
@@ -60,13 +64,16 @@ func (own cosignerRef) under(command *cobra.Command, d *desk, signer instruction
 }
 
 // checkNotUpgraded is check by the network's version. The genesis file gives only the first, and the handovers may be missing.
-func (own cosignerRef) checkNotUpgraded(command *cobra.Command, d *desk, signer instruction.Signer) error {
+func (own cosignerRef) checkNotUpgraded(command *cobra.Command, d *desk, signer instruction.Signer, in *instruction.Instruction) error {
 	var version uint32
 	err := d.ifOnline(command, func(ctx context.Context, c *client.Client) error {
 		err := c.FetchHandovers(ctx)
 		version = c.ProtocolVersion()
-		return err
+		return cmp.Or(err, checkNotSentBefore(ctx, c, signer, in))
 	})
+	if errors.As(err, new(*client.RefUsedError)) {
+		return fmt.Errorf("member %d's %w", signer.Member, printableError{err})
+	}
 	if err != nil && version < genesis.Version4 {
 		command.PrintErrf("warning: if the network is in protocol version 4, member %d's signature won't count without %s. No node has said (%s).\n", signer.Member, own.flag, printable(err.Error()))
 	}

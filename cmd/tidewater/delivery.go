@@ -58,6 +58,11 @@ func (d *delivery) send(command *cobra.Command, in instruction.Instruction, sign
 		}
 		r, err := c.Instruct(ctx, &in, signers...)
 		r, err = d.leeway.FirstAnswer(ctx, c, signers, &in, r, err)
+		if old, is := errors.AsType[*client.StaleStepError](err); is && !d.noWait && old.Step.Instruction.SameTerms(&in) {
+			r, err = old.Step, nil // Its ending needs no fresh read.
+		} else if err == nil && !r.Outcome.Ended() && !d.noWait {
+			err = saveJSON(d.receipt, r)
+		}
 		if err == nil && !r.Outcome.Ended() && !d.noWait {
 			if !command.Flags().Changed("timeout") {
 				ctx = command.Context()
@@ -86,7 +91,7 @@ func (d *delivery) send(command *cobra.Command, in instruction.Instruction, sign
 func (d *delivery) concludeRepeat(command *cobra.Command, c *client.Client, r *receipt.Receipt, signer instruction.Signer) error {
 	ctx, cancel := context.WithTimeout(command.Context(), d.timeout)
 	defer cancel()
-	j := newJudge(ctx, c, signer, r.Instruction.Target)
+	j := newJudge(ctx, command.ErrOrStderr(), c, signer, r.Instruction.Target)
 	target, err := j.repeat(ctx, r)
 	if target == nil {
 		return errors.Join(d.conclude(command, c, r), err)
@@ -159,9 +164,6 @@ func asFirstUse(r *receipt.Receipt) []receipt.Field {
 
 // follow shows the steps of an open instruction, from a first one, and returns its ending.
 func (d *delivery) follow(ctx context.Context, command *cobra.Command, c *client.Client, in *instruction.Instruction, first *receipt.Receipt, signers []instruction.Signer) (*receipt.Receipt, error) {
-	if err := saveJSON(d.receipt, first); err != nil {
-		return nil, err
-	}
 	command.PrintErrf("Waiting for its ending; interrupting does not cancel it.\nheight %d: %v\n", first.Height, first.Outcome)
 	var ending *receipt.Receipt
 	failure := make(chan error, 1)

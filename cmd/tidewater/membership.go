@@ -13,7 +13,8 @@ import (
 const operatorsHelp = `
 
 As many operators must sign as their threshold says. The first writes a
---draft, the others cosign it on their own machines, and anyone submits it.`
+--draft, the others cosign it on their own machines, and anyone submits it.
+Operators whose keys are given together all use the ref, in whichever order.`
 
 func newAdmitCommand() *cobra.Command {
 	in := instruction.Instruction{Kind: instruction.Admit}

@@ -196,7 +196,7 @@ func TestAnUpgradeThatIsRunAgainAfterAVoidIsToldWhatHappened(t *testing.T) {
 	expect("void --key 1.key --ref "+ref, "", "has been accepted")
 	expect("void --key 0.key --ref "+refOf("set-stake --ref G-11 1=90 --key 0.key --draft later"), "outcome cancelled", "")
 	expect(upgrade+"B --key 1.key", "outcome settled", "")
-	expect("upgrade --parameter observers=true --after 0 --key 1.key --key 0.key", "", "accepted already")
+	expect("upgrade --parameter observers=true --after 0 --key 1.key --key 0.key", "outcome settled", "")
 }
 
 func TestARevokedUserGetsTheReceiptOfASideThatAHolidayHadPostponed(t *testing.T) {

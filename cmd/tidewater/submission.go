@@ -111,10 +111,10 @@ func (s *submission) run(command *cobra.Command, in instruction.Instruction) err
 		return fmt.Errorf("nothing was signed: %w", err)
 	}
 	if s.draft == "" && !s.signOnly {
-		if in.Kind == instruction.RestoreKey {
-			return s.restore(command, in, signers, proposal{keys: s.keys})
+		if isAnyOperators(in.Kind) && len(signers) > 1 && in.Ref != "" {
+			return s.sendOperation(command, in, signers)
 		}
-		return s.send(command, in, signers...)
+		return s.sendSigned(command, in, signers)
 	}
 	if in.Ref == "" {
 		err = s.ifOnline(command, func(ctx context.Context, c *client.Client) (err error) { in.Ref, err = c.NewRef(ctx); return err })
@@ -124,6 +124,13 @@ func (s *submission) run(command *cobra.Command, in instruction.Instruction) err
 		}
 	}
 	return s.write(command, in, signers)
+}
+
+func (s *submission) sendSigned(command *cobra.Command, in instruction.Instruction, signers []instruction.Signer) error {
+	if in.Kind == instruction.RestoreKey {
+		return s.restore(command, in, signers, proposal{keys: s.keys})
+	}
+	return s.send(command, in, signers...)
 }
 
 // check finds an instruction's faults, and missing signers, before any node is called.

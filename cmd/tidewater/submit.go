@@ -276,7 +276,7 @@ func (f *fileSubmission) noteVoids(ctx context.Context, c *client.Client, answer
 	for i, answer := range answers {
 		refs[i] = f.tally.Lines[answer.Index].Ref
 	}
-	j, t := newJudge(ctx, c, f.signer, refs...), &f.tally
+	j, t := newJudge(ctx, os.Stderr, c, f.signer, refs...), &f.tally
 	for _, answer := range answers {
 		if answer.Err != nil {
 			err = cmp.Or(err, f.note(answer))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"sync"
 	"time"
@@ -23,12 +24,14 @@ type judge struct {
 	signer instruction.Signer
 	// cosigned returns the open trades that the member has cosigned, and that have one of the judged refs as their sender's.
 	cosigned func() (map[string]client.OpenTrade, error)
+	// ended is the same for those that have ended.
+	ended func() (*endingSearch, error)
 	// olderCosignatures is checkNoOlderCosignatures.
 	olderCosignatures func() error
 }
 
 // newJudge returns a judge of some refs. It asks about them all at once, within ctx.
-func newJudge(ctx context.Context, c *client.Client, signer instruction.Signer, refs ...string) judge {
+func newJudge(ctx context.Context, notes io.Writer, c *client.Client, signer instruction.Signer, refs ...string) judge {
 	cosigned := sync.OnceValues(func() (map[string]client.OpenTrade, error) {
 		found := map[string]client.OpenTrade{}
 		for some := range slices.Chunk(refs, client.MaxFilterRefs) {
@@ -37,14 +40,21 @@ func newJudge(ctx context.Context, c *client.Client, signer instruction.Signer, 
 				return nil, err
 			}
 			for _, t := range open.Trades {
-				if in := &t.Instruction; in.Sender() != signer.Member && in.IsSignedBy(signer.Member) && in.RefOf(signer.Member) != in.Ref {
+				if in := &t.Instruction; isKnownByAnothersRef(in, signer.Member) {
 					found[in.Ref] = t
 				}
 			}
 		}
 		return found, nil
 	})
-	return judge{c, signer, cosigned, sync.OnceValue(func() error { return checkNoOlderCosignatures(ctx, c) })}
+	ended := sync.OnceValues(func() (*endingSearch, error) {
+		search, err := searchEndings(ctx, c, signer, refs)
+		if err == nil && search.unread > 0 {
+			fmt.Fprintf(notes, "note: your first %d outcomes were not searched for a trade that you signed together with its sender, under the sender's ref.\n", search.unread)
+		}
+		return search, err
+	})
+	return judge{c, signer, cosigned, ended, sync.OnceValue(func() error { return checkNoOlderCosignatures(ctx, c) })}
 }
 
 var errNotVoided = errors.New("not voided")
@@ -63,7 +73,7 @@ func (j judge) void(ctx context.Context, r *receipt.Receipt) error {
 	case in.Kind != instruction.Void && (r.Outcome != instruction.Cancelled && r.Outcome != instruction.Returned || mayHaveMoved(r)):
 		return fmt.Errorf("%w: a %v has used the ref, and is %q%s", errNotVoided, in.Kind, r.Outcome.String(), settledPart(r))
 	}
-	err := j.checkNotCosigned(in.RefOf(j.signer.Member))
+	err := j.checkNotCosigned(in.RefOf(j.signer.Member), instruction.Cancel)
 	if err == nil {
 		err = j.olderCosignatures()
 	}
@@ -77,8 +87,9 @@ func mayHaveMoved(r *receipt.Receipt) bool {
 	return r.Outcome == instruction.Settled || r.Progress.Closing || r.Progress.Total != (instruction.Movement{}) || r.Instruction.MayHaveSwept(r.Outcome)
 }
 
-// checkNotCosigned fails if the member may mean another's open trade by a ref. Each member has its own refs.
-func (j judge) checkNotCosigned(ref string) error {
+// checkNotCosigned fails if the member may mean another's trade by a ref, unless that has ended as a Cancel or a Release
+// wants it to. Each member has its own refs.
+func (j judge) checkNotCosigned(ref string, request instruction.Kind) error {
 	all, err := j.cosigned()
 	if err != nil {
 		return fmt.Errorf("it is not known whether you have cosigned another member's open trade of that ref. To find out takes a key that is in force, and credible nodes: %w", err)
@@ -86,6 +97,15 @@ func (j judge) checkNotCosigned(ref string) error {
 	if t, found := all[ref]; found {
 		return fmt.Errorf("member %d's %v of that ref, which you have cosigned, is still %q. To cancel, hold or release it, give --target-sender %[1]d",
 			t.Instruction.Sender(), t.Instruction.Kind, t.Step.String())
+	}
+	search, err := j.ended() // This comes second, so that it has a trade that ends meanwhile.
+	if err != nil {
+		return fmt.Errorf("it is not known whether another member's trade of that ref, which you may have cosigned, has settled: %w", err)
+	}
+	for _, r := range search.found[ref] {
+		if request == instruction.Cancel && mayHaveMoved(r) || request == instruction.Release && r.Outcome != instruction.Settled {
+			return fmt.Errorf("member %d's %v of that ref, which you have cosigned, is %q%s", r.Instruction.Sender(), r.Instruction.Kind, r.Outcome.String(), settledPart(r))
+		}
 	}
 	return nil
 }
@@ -101,7 +121,7 @@ func (j judge) repeat(ctx context.Context, refusal *receipt.Receipt) (*receipt.R
 	request := &refusal.Instruction
 	sender, ref := request.TargetName()
 	if request.TargetSender == nil {
-		if err := j.checkNotCosigned(ref); err != nil {
+		if err := j.checkNotCosigned(ref, request.Kind); err != nil {
 			return nil, fmt.Errorf("%w. If you mean your own, status shows what became of that", err)
 		}
 	}

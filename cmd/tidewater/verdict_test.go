@@ -2,12 +2,15 @@ package main
 
 import (
 	"fmt"
+	"os"
 	"testing"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/cli/clitest"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api/apitest"
+	"github.com/tidewater-clearing/tidewater/internal/testkit"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 func TestNoCommandTakesAMembersOwnRefForAnOpenTradeThatItHasCosigned(t *testing.T) {
@@ -80,4 +83,53 @@ func openPruningDesk(t *testing.T, commands ...string) func(line, printed, failu
 
 func TestVoidNeedsNoArchive(t *testing.T) {
 	openPruningDesk(t)("void --key 2.key --ref T-2", "outcome cancelled", "")
+}
+
+func TestVoidKnowsOfASettledTradeThatWasCosignedOnAnotherMachine(t *testing.T) {
+	_, expect := openDesk(t)
+	expect(fundBuyer, "outcome settled", "")
+	expect("user add --key 2.key --ref U --name ben --role instruct --accounts 0 --prefix T --public-key "+expect("keygen user --plain --member 2 --out ben.key", "", ""), "settled", "")
+	expect("transfer --key 1.key --key 2.key "+smallSale, "outcome settled", "")
+	moveToAnotherMachine(t)
+	const failure = `which you have cosigned, is "settled"`
+	for _, key := range []string{"2.key", "ben.key"} {
+		expect("void --ref T-1 --key "+key, "", failure)
+	}
+	must.Succeed(t, os.WriteFile("voids.csv", []byte("ref,kind,sender\nT-1,VOID,2\nT-2,VOID,2\n"), 0o600))
+	expect("submit voids.csv --key 2.key", "1 settled, 0 open, 1 refused", "1 of 2")
+}
+
+func TestVoidKnowsOfACosignedTradeBehindManyOutcomes(t *testing.T) {
+	testkit.Slow(t)
+	_, expect := openDesk(t)
+	expect(fundBuyer, "outcome settled", "")
+	expect("transfer --key 1.key --key 2.key "+smallSale, "outcome settled", "")
+	lines := "ref,kind,sender\n"
+	for i := range 2 * firstSpan {
+		lines += fmt.Sprintf("G-%04d,VOID,2\n", i)
+	}
+	must.Succeed(t, os.WriteFile("voids.csv", []byte(lines), 0o600))
+	expect("submit voids.csv --key 2.key", "2048 settled", "")
+	expect("void --ref T-1 --key 2.key", "", `which you have cosigned, is "settled"`)
+}
+
+func TestVoidKnowsOfACosignedTradeWhoseBlockIsPruned(t *testing.T) {
+	testkit.Slow(t)
+	if openbug.Fails(t, 1460, `want "cosigned"`) {
+		return
+	}
+	openPruningDesk(t)("void --key 2.key --ref T-1", "", "cosigned")
+}
+
+// A relay that holds such an instruction can submit it later, just as this does.
+func TestAVoidStopsWhatItsKeyHasSignedTogetherWithTheSender(t *testing.T) {
+	if openbug.Fails(t, 1460, "has settled after the void") {
+		return
+	}
+	_, expect := openDesk(t)
+	expect(fundBuyer, "outcome settled", "")
+	expect("void --key 2.key --ref T-1", "outcome cancelled", "")
+	if _, err := runLine(t.Context(), "transfer --key 1.key --key 2.key "+smallSale); err == nil {
+		t.Error("it has settled after the void")
+	}
 }

@@ -30,6 +30,10 @@ receipt can't show. It also ends an instruction that awaits approval.
 To stop a trade that is open, use cancel. For the draft of an amendment, it withdraws your approval
 of that draft, and of any earlier one.
 
+If your key has signed together with the sender's, the trade has the sender's ref, and only the
+sender can void that. This then fails if that trade is open, or if your history shows that it has
+moved anything. It searches your last 65,536 outcomes, and more for 5 s, as far as nodes keep them.
+
 To withdraw your signature from another member's draft, void the ref that you gave to cosign. Before
 protocol version 4 a cosigner has no ref, so until a day after that upgrade this says so, and fails.
 Your own ref is void all the same, and --receipt saves the proof.`,
@@ -56,7 +60,7 @@ func (v *voiding) void(command *cobra.Command) error {
 		} else if err != nil {
 			return err
 		}
-		verdict := newJudge(ctx, c, signer, v.ref).void(ctx, r)
+		verdict := newJudge(ctx, command.ErrOrStderr(), c, signer, v.ref).void(ctx, r)
 		if verdict != nil && !errors.Is(verdict, errNotVoided) { // To print its "cancelled" would mislead.
 			return errors.Join(verdict, saveJSON(v.receipt, r))
 		}

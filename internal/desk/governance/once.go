@@ -1,6 +1,7 @@
 package governance
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,10 +18,10 @@ import (
 // since each cosigner sends it anew as its own. So the ref is first used by a RESERVE of the amendment's DraftRef. That has
 // its serial and its hash, and so fixes for good which amendment the ref stands for.
 
-// An Order is a Request under one operator's ref.
+// An Order is a Request under a ref. Each operator that signs it here uses that ref, so that a repeat finds it whoever comes first.
 type Order struct {
 	Request Request
-	Signer  instruction.Signer
+	Signers []instruction.Signer
 	Ref     string
 	// Check finds the faults of a new amendment, before that uses up the ref.
 	Check func(*Proposal) error
@@ -37,25 +38,50 @@ func (o Order) Propose(ctx context.Context, c *client.Client) (*Proposal, error)
 		fault = o.Check(proposal)
 	}
 	if fault != nil { // What can't be made today may have been made before.
-		status, err := c.Status(ctx, o.Signer, o.Ref)
-		if status.Receipt == nil {
+		first, err := o.firstUse(ctx, c)
+		if first == nil {
 			return nil, errors.Join(fault, err)
 		}
-		return o.recall(ctx, c, now, status.Receipt)
+		if proposal, err = o.recall(ctx, c, now, first); err != nil || proposal.IsMade {
+			return proposal, err
+		}
 	}
+	for i, signer := range o.Signers {
+		r, err := o.reserve(ctx, c, signer, proposal)
+		if err != nil {
+			return nil, err
+		} else if r.Outcome == instruction.Settled && r.Instruction.Target == proposal.DraftRef() {
+			continue
+		}
+		if proposal, err = o.recall(ctx, c, now, r); err != nil || proposal.IsMade {
+			return proposal, err
+		} else if i > 0 { // The ref of those before it stands for another.
+			return nil, fmt.Errorf("ref already used: member %d has it for the amendment with the serial %d, which has yet to be made", signer.Member, proposal.Serial)
+		}
+	}
+	return proposal, nil
+}
+
+// firstUse returns the receipt of whatever has used the ref for any of the signers, or nil.
+func (o Order) firstUse(ctx context.Context, c *client.Client) (_ *receipt.Receipt, failure error) {
+	for _, signer := range o.Signers {
+		status, err := c.Status(ctx, signer, o.Ref)
+		if status.Receipt != nil {
+			return status.Receipt, nil
+		}
+		failure = cmp.Or(failure, err)
+	}
+	return nil, failure
+}
+
+// reserve uses a signer's ref for a proposal. It returns the receipt of whatever has used it.
+func (o Order) reserve(ctx context.Context, c *client.Client, signer instruction.Signer, proposal *Proposal) (*receipt.Receipt, error) {
 	until := time.UnixMilli(int64(proposal.Serial)).Add(epoch.ApprovalLife)
-	reserve := instruction.Instruction{Kind: instruction.Reserve, By: o.Signer.Member, Ref: o.Ref, Target: proposal.DraftRef(), Until: until.UnixMilli()}
-	r, err := c.Instruct(ctx, &reserve, o.Signer)
+	r, err := c.Instruct(ctx, &instruction.Instruction{Kind: instruction.Reserve, By: signer.Member, Ref: o.Ref, Target: proposal.DraftRef(), Until: until.UnixMilli()}, signer)
 	if used, is := errors.AsType[*client.RefUsedError](err); is {
-		r, err = used.First, nil
+		return used.First, nil
 	}
-	switch {
-	case err != nil:
-		return nil, err
-	case r.Outcome == instruction.Settled && r.Instruction.Target == reserve.Target:
-		return proposal, nil
-	}
-	return o.recall(ctx, c, now, r)
+	return r, err
 }
 
 // recall takes the receipt of whatever has used the ref.

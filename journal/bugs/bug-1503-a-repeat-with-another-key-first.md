@@ -1,0 +1,15 @@
+# Bug 1503: a repeat with its keys in another order lifted a later suspension
+
+**Found by** a model-run review of the known issues. An earlier review had seen it, and left it.
+
+**How it showed.** `reinstate --ref R-1` was run again with its two keys swapped, after a later suspension. The member could move bonds again. Amendments came back in the same way.
+
+**Cause.** The first key was the sender, and refs are each member's own. So the repeat was a new instruction under an unused ref.
+
+**Fix.** Operators who sign together each use the ref: as a cosigner's ref for an operation, and by a reservation for an amendment. So the ledger refuses a repeat that has any signer in common. The command looks for the ref under each key, and gives the first receipt. That also finds what release 0.3 sent, and works in protocol version 3. `cosign` refuses an operation that its key has already sent or signed under that ref. No rule of the ledger changes.
+
+To sort the keys would not do: a repeat by other operators, or of a command from release 0.3, would still be new.
+
+**Cost.** A lookup for each key, and for an amendment a block for each further key. Operators who sign on one machine can no longer each number their refs from `G-1`, unless they give `--cosigner-ref`.
+
+**Test.** `TestAnOperationsRefDoesNotDependOnWhoSignsFirst`, `TestAnAmendmentsRefDoesNotDependOnWhoSignsFirst`
