@@ -196,7 +196,9 @@ func (a *Agent) note(ctx context.Context, page *receipt.FeedPage) error {
 	if lines != nil && !a.persist(ctx, "the log of payments can't be written", func() error { return a.payments.add(lines...) }) {
 		return ctx.Err()
 	}
-	a.change(func() { a.advance(ctx, page.Next, fresh, ended) })
+	next := page.Next
+	next.Height = max(next.Height, page.Complete.Height+1) // A page moves only the number on, and a restart goes by heights.
+	a.change(func() { a.advance(ctx, next, fresh, ended) })
 	return nil
 }
 

@@ -144,16 +144,17 @@ func (c *modelChain) Feed(ctx context.Context, _ instruction.Signer, request cli
 	if request.From.Restarts != len(c.Restarts()) && request.From != (receipt.Cursor{}) {
 		return receipt.ErrGivenUp
 	}
-	for from := request.From.Height; pause(ctx, 300*time.Millisecond); {
+	for from := request.From; pause(ctx, 300*time.Millisecond); {
 		c.Lock()
-		if c.isSilent || from < c.pruned {
+		if c.isSilent || from.Number == 0 && from.Height < c.pruned {
 			c.Unlock()
 			continue
 		}
 		c.height++
-		page := &receipt.FeedPage{Head: c.block(), Next: receipt.Cursor{Number: uint64(len(c.outcomes)), Height: c.height + 1, Restarts: len(c.cuts)}}
-		for _, r := range c.outcomes {
-			if r.Height >= from {
+		page := &receipt.FeedPage{Head: c.block(), Next: receipt.Cursor{Number: uint64(len(c.outcomes)), Height: from.Height, Restarts: len(c.cuts)},
+			Complete: receipt.Completeness{Height: c.height}}
+		for _, r := range c.outcomes[from.Number:] {
+			if r.Height >= from.Height {
 				page.Outcomes = append(page.Outcomes, receipt.FeedOutcome{Receipt: r})
 			}
 		}
@@ -161,7 +162,7 @@ func (c *modelChain) Feed(ctx context.Context, _ instruction.Signer, request cli
 		if err := each(page); err != nil || !request.Follow {
 			return err
 		}
-		from = page.Next.Height
+		from = page.Next
 	}
 	return ctx.Err()
 }
