@@ -9,6 +9,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/users"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/rule"
 )
 
 // A Membership is the members, their keys and who governs, as of one committed block. Its answers never change. So a
@@ -68,6 +69,8 @@ func (m *Membership) CheckParties(in *instruction.Instruction) error {
 		return m.checkAmendment(in)
 	case m.present().awaitsTable(in, m.amendments, &state.StandardLimits, m.time): // Only tests have other limits.
 		return instruction.ErrAwaitsTable
+	case !rule.LocksTakeAllAccounts.HoldsIn(m.amendments.Epoch.Version):
+		return m.users.CheckOutsideCash(in, m.time)
 	}
 	return nil
 }

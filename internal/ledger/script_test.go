@@ -92,6 +92,9 @@ func foundingOf(t *testing.T, command datadriven.TestData) func() *depository {
 			if command.HasArg("version-3") {
 				file.Version = genesis.Version3
 			}
+			if command.HasArg("version-4") {
+				file.Version = genesis.Version4
+			}
 			if command.HasArg("forgetful") {
 				file.Parameters.RefsKept = 64
 			}

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/rule"
 )
 
 // A stake is what one signer answers for in an instruction.
@@ -83,6 +84,9 @@ func (n *Ledger) stakeOf(k keyName, in instruction.Instruction) stake {
 		s.allAccounts, s.gives[in.Asset] = true, math.MaxInt64
 	case instruction.Hold, instruction.Cancel, instruction.Release, instruction.Modify:
 		return n.stakeInRequest(k, in)
+	}
+	if in.Lock != nil && rule.LocksTakeAllAccounts.HoldsIn(n.protocol) {
+		s.allAccounts = in.Lock.Agent == k.member || in.Kind == instruction.ReceiveFree && in.To.Member == k.member
 	}
 	if in.Schedule.Repo.Due != 0 && in.Kind != instruction.Receive {
 		signFor(in.From, in.Currency, in.Schedule.Repo.Amount)

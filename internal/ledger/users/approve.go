@@ -66,7 +66,7 @@ func (x *Run) Approve(p *state.Prepared) instruction.Outcome {
 // hasAccountsOf reports whether a key still counts, and may use the accounts for which its member has signed.
 func (x *Run) hasAccountsOf(w *waiter, member, version uint64) bool {
 	rights := x.rights(member, version)
-	return rights != nil && stakeOf(x.termsAtStake(w.terms), member).isWithin(rights)
+	return rights != nil && x.hasAccountsFor(x.termsAtStake(w.terms), member, rights)
 }
 
 // mayApprove reports whether one key of a member may now approve what another has signed. Only a root approves for a root.

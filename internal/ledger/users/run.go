@@ -51,7 +51,7 @@ func (x *Run) Admit(p *state.Prepared, body []byte) (_ instruction.Outcome, stop
 	var signers [instruction.MaxSignatures]*User
 	for i := range p.Signatures {
 		if s := &p.Signatures[i]; s.KeyVersion >= instruction.FirstUser {
-			if signers[i] = x.register.Find(s.Member, s.KeyVersion); !stakeOf(terms, s.Member).isWithin(signers[i].Rights) {
+			if signers[i] = x.register.Find(s.Member, s.KeyVersion); !x.hasAccountsFor(terms, s.Member, signers[i].Rights) {
 				return outOfReach(p.Kind), true
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/rule"
 )
 
 // A stake is what one member puts into an instruction by signing it.
@@ -81,6 +82,33 @@ func (s stake) amount() (amount uint64) {
 		amount += s.in.Schedule.Repo.Amount
 	}
 	return amount
+}
+
+// hasAccountsFor reports whether a member's key may use all the accounts that it signs for in some terms.
+func (x *Run) hasAccountsFor(terms *instruction.Instruction, member uint64, rights *instruction.Rights) bool {
+	s := stakeOf(terms, member)
+	s.whole = s.whole || s.isBeyondAccounts(member) && rule.LocksTakeAllAccounts.HoldsIn(x.Protocol)
+	return s.isWithin(rights)
+}
+
+// isBeyondAccounts reports whether a member is a lock's buyer, whose cash is outside the ledger and common to the whole firm, or
+// its agent, which decides for other members.
+func (s stake) isBeyondAccounts(member uint64) bool {
+	return s.in.Lock != nil && (s.to || s.in.Lock.Agent == member)
+}
+
+// CheckOutsideCash is for a relay, in a version before rule.LocksTakeAllAccounts. It turns away the buyer's side of a lock
+// that the ledger would take from a user with only some accounts.
+func (r *Register) CheckOutsideCash(in *instruction.Instruction, now int64) error {
+	if in.Lock == nil {
+		return nil
+	}
+	for _, s := range in.Signatures {
+		if rights, err := r.Rights(s.Member, s.KeyVersion, now); err == nil && !rights.HasAllAccounts() && stakeOf(in, s.Member).isBeyondAccounts(s.Member) {
+			return fault(instruction.SignerNotPermitted, s.Member, s.KeyVersion, "has only some accounts, and a purchase that is paid outside takes all")
+		}
+	}
+	return nil
 }
 
 func (s stake) isWithin(rights *instruction.Rights) bool {

@@ -19,4 +19,7 @@ const WholeTableValidatesAfterEmergency Rule = 5
 
 // Version 5: locks and the register.
 
+// LocksTakeAllAccounts has a lock's buyer and its agent sign for all their accounts, since neither acts for any one of them.
+const LocksTakeAllAccounts Rule = 5
+
 // Version 5: governance and restarts.
