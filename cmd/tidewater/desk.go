@@ -106,7 +106,7 @@ func (d *desk) run(command *cobra.Command, act func(context.Context, *client.Cli
 	ctx, cancel := context.WithTimeout(command.Context(), d.timeout)
 	defer cancel()
 	if err = d.read(ctx, command, c, act); err != nil && c.Err() != nil { // It has stopped at a restart.
-		return d.withOwnFiles(c.Err())
+		return stoppedError{d.withOwnFiles(c.Err())}
 	} else if errors.Is(err, client.ErrUnconfirmed) && !d.usesAddresses() {
 		return fmt.Errorf("%w. Give more nodes, or if one is yours, give it with --own-node", err)
 	}

@@ -28,7 +28,10 @@ func save(path string, text []byte) error {
 	if err := checkReplaceable(path, kindOfFile(bytes.NewReader(text))); err != nil {
 		return err
 	}
-	return durable.WriteFile(path, append(text, '\n'))
+	if err := durable.WriteFile(path, append(text, '\n')); err != nil {
+		return unsavedError{err}
+	}
+	return nil
 }
 
 func checkReplaceable(path, kind string) error {

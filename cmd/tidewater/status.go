@@ -50,7 +50,7 @@ only an archive can tell an unknown ref from one that settled long ago. Without 
 				}
 				if q.wait && !command.Flags().Changed("timeout") {
 					if err := c.Ready(ctx); err != nil {
-						return err
+						return undecided(arguments[0], err)
 					}
 					ctx = command.Context()
 				}
@@ -87,6 +87,8 @@ func (q *statusQuery) showInstruction(ctx context.Context, c *client.Client, ref
 		ending, err = c.Await(ctx, signer, ref)
 		if status.Receipt = ending.AsReceipt(); err != nil && ctx.Err() != nil {
 			return undecided(ref, fmt.Errorf("no ending yet, and it may still settle (%w)", ctx.Err()))
+		} else if err != nil {
+			return undecided(ref, err)
 		}
 	} else {
 		status, err = c.Status(ctx, signer, ref)

@@ -25,6 +25,15 @@ type undecidedError struct {
 
 func (e undecidedError) Unwrap() error { return e.error }
 
+// An unsavedError is a failure to write a proof, and a stoppedError that of a client which has stopped, as at a restart.
+type (
+	unsavedError struct{ error }
+	stoppedError struct{ error }
+)
+
+func (e unsavedError) Unwrap() error { return e.error }
+func (e stoppedError) Unwrap() error { return e.error }
+
 // undecided marks the error of a command whose instruction may have settled, or may yet.
 func undecided(ref string, err error) error {
 	return cli.WithStatus(cli.Undecided, undecidedError{err, ref})
@@ -42,7 +51,19 @@ func sends(command *cobra.Command) bool {
 	return command.Flag("dispatch-key") != nil && command.Name() != "gateway" && command.Name() != "serve"
 }
 
-// reportUndecided gives that status to all commands that send. With --json, one that has printed nothing else says so in JSON.
+// mayHaveSettled judges the error of any command, for its exit status. A report or a receipt that can't be written says nothing
+// of what has settled, and nor does a client that has stopped.
+func mayHaveSettled(command *cobra.Command, err error, output *watchedWriter) bool {
+	isSet := func(name string) bool {
+		flag := command.Flag(name)
+		return flag != nil && flag.Value.String() != flag.DefValue
+	}
+	awaits := command.Name() == "status" && isSet("wait")
+	isUnreported := output.failed || errors.As(err, new(unsavedError)) || errors.As(err, new(stoppedError))
+	return err != nil && (sends(command) || awaits) && (isUnanswered(err) || isUnreported && !isSet("draft") && !isSet("sign-only") && !isSet("dry-run"))
+}
+
+// reportUndecided gives that status where mayHaveSettled says so. With --json, a command that has printed nothing else says so in JSON.
 func reportUndecided(command *cobra.Command) {
 	for _, below := range command.Commands() {
 		reportUndecided(below)
@@ -54,11 +75,9 @@ func reportUndecided(command *cobra.Command) {
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		asJSON, _ := command.Flags().GetBool("json")
 		output := &watchedWriter{Writer: command.OutOrStdout()}
-		if asJSON {
-			command.SetOut(output)
-		}
+		command.SetOut(output)
 		err := run(command, arguments)
-		if sends(command) && isUnanswered(err) {
+		if mayHaveSettled(command, err, output) {
 			err = cli.WithStatus(cli.Undecided, err)
 		}
 		if !asJSON || output.used || cli.StatusOf(err) != cli.Undecided {
@@ -86,10 +105,11 @@ func printUndecided(command *cobra.Command, err error) error {
 
 type watchedWriter struct {
 	io.Writer
-	used bool
+	used, failed bool
 }
 
 func (w *watchedWriter) Write(text []byte) (int, error) {
-	w.used = true
-	return w.Writer.Write(text)
+	written, err := w.Writer.Write(text)
+	w.used, w.failed = true, w.failed || err != nil
+	return written, err
 }

@@ -1,10 +1,14 @@
 package main
 
 import (
+	"context"
 	"encoding/json"
+	"errors"
+	"io"
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/cli"
 	"github.com/tidewater-clearing/tidewater/internal/cli/clitest"
@@ -56,5 +60,42 @@ func TestOnlyARefusalOrBadInputFailsPlainly(t *testing.T) {
 		if _, err := runLine(t.Context(), line); err == nil || cli.StatusOf(err) != want {
 			t.Errorf("%s: status %d for %v", line, cli.StatusOf(err), err)
 		}
+	}
+}
+
+type fullDisk struct{}
+
+func (fullDisk) Write([]byte) (int, error) { return 0, errors.New("no space left on device") }
+
+func TestWhatHasSettledButCannotBeReportedIsUndecided(t *testing.T) {
+	_, expect := openDesk(t)
+	clitest.WriteText(t, ".", "day.csv", fundingHeader+"F-1,FUND,2,0,USD,1\n")
+	expect("transfer --ref A "+fiveOfTheBond, "outcome settled", "")
+	const both = " --key 0.key --key 1.key"
+	for _, line := range []string{
+		"submit day.csv --key 2.key", "transfer --ref A " + fiveOfTheBond, "status A --wait --key 1.key", "void --ref V --key 1.key", "total --key 2.key --asset USD",
+		"open --key 1.key --ref O --account 1/NEW", "add-holiday --ref H --date 2999-01-04" + both, "suspend --ref S --member 3" + both,
+	} {
+		for _, format := range []string{"", " --json"} {
+			root := newRootCommand()
+			root.SetArgs(strings.Fields(line + format))
+			root.SetOut(fullDisk{})
+			root.SetErr(io.Discard)
+			if err := root.ExecuteContext(t.Context()); cli.StatusOf(err) != cli.Undecided {
+				t.Errorf("%s%s: status %d for %v", line, format, cli.StatusOf(err), err)
+			}
+		}
+	}
+	if _, err := runLine(t.Context(), "status A --wait --key 1.key --receipt absent/A.json"); cli.StatusOf(err) != cli.Undecided {
+		t.Errorf("a receipt that can't be saved: status %d for %v", cli.StatusOf(err), err)
+	}
+}
+
+func TestWaitingForAStatusWithNoNodeInReachIsUndecided(t *testing.T) {
+	deskFor(t, apitest.Start(t, 2))
+	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond) // It stands for the minute after which the command gives up.
+	defer cancel()
+	if output, err := runLine(ctx, "status A --wait --json --key 1.key --node 127.0.0.1:1"); cli.StatusOf(err) != cli.Undecided || !strings.Contains(output, `"undecided"`) {
+		t.Errorf("status %d for %v, and %s", cli.StatusOf(err), err, output)
 	}
 }
