@@ -38,7 +38,9 @@ member runs ` + "`tidewater keygen`" + ` and sends the public key that it prints
   --members     member,name,public_key,roles   roles: any of "issuer cash_agent operator", or "supervisor"
                 and, if you like, weight       a member's share of a full block; 1 if empty
                 and bic                        its name in ISO 20022 messages
-  --holdings    member,account,asset,quantity  asset: an ISIN or a currency, in minor units
+  --holdings    member,account,asset,quantity  asset: a currency, in minor units, or an ISIN, in
+                                               whole face amount unless --bonds says otherwise
+  --bonds       isin,currency,face_decimals    2 for a bond whose quantities are hundredths
   --accounts    member,account,unsolicited     accounts to open beside those of the holdings;
                                                unsolicited: true or false, as in ` + "`tidewater open`" + `; without it,
                                                an account takes no other member's plain transfer
@@ -75,6 +77,7 @@ func addCharterFlags(flags *pflag.FlagSet, charter *founding.Charter) {
 	flags.StringVar(&charter.Validators, "validators", "", "CSV file of the validators")
 	flags.StringVar(&charter.Members, "members", "", "CSV file of the members")
 	flags.StringVar(&charter.Holdings, "holdings", "", "CSV file of the opening positions (default: none)")
+	flags.StringVar(&charter.Bonds, "bonds", "", "CSV file of the opening bonds that are counted in fractions of face amount (default: none)")
 	flags.StringVar(&charter.Accounts, "accounts", "", "CSV file of further accounts to open (default: none)")
 	flags.Uint32Var(&charter.OperatorThreshold, "operator-threshold", 0, "how many operators must sign together (default: a majority)")
 	flags.DurationVar(&charter.RecoveryDelay, "key-recovery-delay", 0, "how long a member has to object before the operators can give it a new key (default: 168h)")

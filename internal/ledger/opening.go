@@ -25,6 +25,12 @@ type Account struct {
 // too, and accepts nothing unsolicited. Holdings of one asset in one account add up. The order
 // of neither list matters.
 func WriteOpening(w io.Writer, holdings []Holding, accounts ...Account) ([32]byte, error) {
+	return WriteOpeningWithUnits(w, nil, holdings, accounts...)
+}
+
+// WriteOpeningWithUnits also enters the units of some of the holdings' bonds in the register. Without any, the bytes are
+// those that every release reads.
+func WriteOpeningWithUnits(w io.Writer, units []Unit, holdings []Holding, accounts ...Account) ([32]byte, error) {
 	known, err := assetsOf(holdings)
 	if err != nil {
 		return [32]byte{}, err
@@ -57,6 +63,9 @@ func WriteOpening(w io.Writer, holdings []Holding, accounts ...Account) ([32]byt
 		if err != nil {
 			return [32]byte{}, fmt.Errorf("member %d: %w", member, err)
 		}
+	}
+	if err := encodeUnits(e, units, known); err != nil {
+		return [32]byte{}, err
 	}
 	_, err = e.WriteTo(out)
 	return [32]byte(sum.Sum(nil)), err

@@ -37,6 +37,7 @@ func Open(file *genesis.File, opening io.Reader, size int64) (*Ledger, error) {
 	parts.amendments, parts.users = amendments.New(epoch.First(file)), new(users.Register)
 	parts.Assets.AssignOpeningOwners(file.Roles)
 	books := state.DecodeBooks(d, &parts.Version)
+	decodeUnits(d, &parts.Version)
 	if err := d.Finish(); err != nil {
 		return nil, fmt.Errorf("opening positions: %w", err)
 	}

@@ -2,12 +2,16 @@
 
 **Found by** an independent model-run test of a custodian's week, and a model-run review of the known bugs.
 
-**How it showed.** `coupon --help` called `--per` a face amount. For a bond in hundredths, `--per 1000` paid EUR 212,500, and not 2,125.
+**How it showed.** `coupon --help` called `--per` a face amount. For a bond in hundredths, `--per 1000` paid EUR 212,500, and not 2,125. And a bond that opened a network in hundredths had no unit in the register, so a gateway without `--face-decimals` moved a hundredth of each `FaceAmt`.
 
-**Cause.** `--per` and `--quantity` are in the ledger's units, and their help said otherwise.
+**Cause.** `--per` and `--quantity` are in the ledger's units, and their help said otherwise. The opening state had no place for a unit, and `genesis --help` called a bond's quantity "minor units".
 
 **Fix.** Every flag for a quantity says so. `coupon`, `repay`, `approve` and `cosign` read the register, and show the rate by face amount. To read `--per` as a face amount would have made each script that is right today pay a hundredth.
 
-**Cost.** One read of the register. With no network it delays a draft by 5 s.
+`genesis --bonds` puts units in the opening state, so the register has them before the first block. A bond that it doesn't list is in whole face amount, as the help now says.
 
-**Test.** `TestEveryFlagForAQuantitySaysThatItIsInTheBondsUnits` and `TestAPayoutsRateIsShownByFaceAmount`.
+**Not chosen.** To reject a `FaceAmt` for every bond without terms would stop today's gateways on each bond that was opened or issued in whole units, which is the documented default. So on a network that is founded already, a bond that was meant in hundredths still needs its issuer's `register`, or the flag until then.
+
+**Cost.** One read of the register. With no network it delays a draft by 5 s. Release 0.3 can't read an opening state that has units.
+
+**Test.** `TestEveryFlagForAQuantitySaysThatItIsInTheBondsUnits`, `TestAPayoutsRateIsShownByFaceAmount` and `TestAnOpeningBondHasItsUnitInTheRegisterFromTheStart`.

@@ -140,6 +140,8 @@ type Charter struct {
 	Settlement genesis.Settlement
 	// Validators, Members and Holdings are the paths of CSV files. Holdings is optional.
 	Validators, Members, Accounts, Holdings string
+	// Bonds, if it is not empty, is the path of the file of the opening bonds' units.
+	Bonds string
 	// OperatorThreshold is how many operators must sign together. Zero means a majority of them.
 	OperatorThreshold uint32
 	// RecoveryDelay is zero for the default.
@@ -165,6 +167,9 @@ func (c Charter) Found(genesisPath, openingPath string, progress io.Writer) (*ge
 		return nil, Held{}, err
 	}
 	opening, err := readOpening(c.Accounts, c.Holdings, progress)
+	if err == nil && c.Bonds != "" {
+		opening.Units, err = readUnits(c.Bonds)
+	}
 	if err != nil {
 		return nil, Held{}, err
 	}

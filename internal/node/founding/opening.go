@@ -14,6 +14,7 @@ import (
 type Opening struct {
 	Accounts []ledger.Account
 	Holdings []ledger.Holding
+	Units    []ledger.Unit
 }
 
 // Encode writes the opening state and returns the hash that genesis needs. It fits the file's quotas to that state.
@@ -34,7 +35,7 @@ func (o Opening) Encode(out io.Writer, file *genesis.File) (genesis.Hash, error)
 	}
 	needs := make(chan ledger.Limits, 1)
 	go func() { needs <- o.needs() }()
-	hash, err := ledger.WriteOpening(out, o.Holdings, o.Accounts...)
+	hash, err := ledger.WriteOpeningWithUnits(out, o.Units, o.Holdings, o.Accounts...)
 	if err != nil {
 		return hash, fmt.Errorf("holdings: %w", err)
 	}

@@ -38,6 +38,18 @@ func readAccounts(path string, progress io.Writer) ([]ledger.Account, error) {
 	})
 }
 
+func readUnits(path string) ([]ledger.Unit, error) {
+	columns := []string{"isin", "currency", "face_decimals", csvfile.NoOthers}
+	return readDistinct(path, columns, "isin", io.Discard, func(u ledger.Unit) string { return u.ISIN }, func(row *csvfile.Row) ledger.Unit {
+		unit, decimals := ledger.Unit{ISIN: strings.ToUpper(row.Word("isin")), Currency: strings.ToUpper(row.Word("currency"))}, row.Uint("face_decimals")
+		row.Refuse(cmp.Or(instruction.CheckISIN(unit.ISIN), instruction.CheckCurrency(unit.Currency)))
+		if unit.FaceDecimals = uint8(decimals); decimals > instruction.MaxFaceDecimals {
+			row.Fail("face_decimals", fmt.Sprint("must be from 0 to ", instruction.MaxFaceDecimals))
+		}
+		return unit
+	})
+}
+
 // readHoldings refuses a second line for one account and asset. It could be a second lot, or the first one pasted twice.
 func readHoldings(path string, progress io.Writer) ([]ledger.Holding, error) {
 	columns := []string{"member", "account", "asset", "quantity", csvfile.NoOthers}
