@@ -176,6 +176,9 @@ func (d *shownDay) check(r *receipt.Receipt) {
 			d.fail(r, "it is listed under the sender %s", row["sender"])
 		}
 	}
+	if saysMore := r.Progress.Moved.Quantity != 0; in.Kind == instruction.Interest && r.Progress.ToCash != "" && saysMore != (d.file.Version == 4) {
+		d.fail(r, "only up to version 4 is the holding in the progress")
+	}
 	d.checkTotals(r, changes)
 	d.checkEnding(r, len(changes) > 0)
 }

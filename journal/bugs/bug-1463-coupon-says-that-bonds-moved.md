@@ -6,8 +6,8 @@
 
 **Cause.** Both clients took a settled instruction's own figures, whatever its kind.
 
-**Fix.** They go by [the table of effects](../effects.md), and so do printed receipts and `serve`'s events.
+**Fix.** They go by [the table of effects](../effects.md), and so do printed receipts and `serve`'s events. From protocol version 5 the ledger leaves the holding out.
 
-**Cost.** None.
+**Cost.** A receipt's file says exactly what its proof does, so up to version 4 that of such an `INTEREST` keeps `moved_quantity`.
 
 **Test.** `TestWhatDesksAreToldHasMovedIsTheChangeOfPositions`, and TypeScript's `moved.test.ts`.

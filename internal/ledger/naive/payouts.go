@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/rule"
 )
 
 // This file is docs/specification/payouts.md, for ledgers so small that one block pays every holder.
@@ -264,6 +265,9 @@ func (n *Ledger) payHolders(p *payout) (paid instruction.Movement) {
 		}
 		if payee != holder && part.Amount > 0 {
 			progress.Moved = instruction.Movement{Quantity: part.Quantity, Amount: part.Amount}
+			if p.Kind == instruction.Coupon && rule.InterestMovesNoBonds.HoldsIn(n.Amendments.Epoch.Version) {
+				progress.Moved.Quantity = 0
+			}
 			progress.Total, progress.ToCash = progress.Moved, payee.ID
 		}
 		n.payOut(position{payee, p.Currency}, part.Amount)

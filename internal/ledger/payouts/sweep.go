@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/rule"
 )
 
 // The ledger keeps no index of a bond's holders, since every transfer would have to update it. To find the holders it
@@ -177,6 +178,9 @@ func (x *Run) payHolder(due entitlement) {
 	paidTo = x.CashAccountOf(paidTo).For(paidTo)
 	if paidTo != due.Party && proceeds.Amount > 0 {
 		said.Moved, said.ToCash = instruction.Movement{Quantity: due.quantity, Amount: proceeds.Amount}, x.Books[due.Member].Accounts.ID(paidTo.Account)
+		if proceeds.Kind == instruction.Interest && rule.InterestMovesNoBonds.HoldsIn(x.Protocol) {
+			said.Moved.Quantity = 0
+		}
 		said.Total = said.Moved
 	}
 	x.payFromReserve(p, paidTo, proceeds.Amount)

@@ -22,4 +22,7 @@ const WholeTableValidatesAfterEmergency Rule = 5
 // LocksTakeAllAccounts has a lock's buyer and its agent sign for all their accounts, since neither acts for any one of them.
 const LocksTakeAllAccounts Rule = 5
 
+// InterestMovesNoBonds leaves the holding out of the progress of an INTEREST that is paid into another account.
+const InterestMovesNoBonds Rule = 5
+
 // Version 5: governance and restarts.
