@@ -35,7 +35,7 @@ func (m *Membership) Succession() *Succession { return m.amendments.Succession }
 
 // Governance returns who governs.
 func (m *Membership) Governance() Governance {
-	return Governance{m.height, m.amendments.Succession, m.amendments.Waiting(), m.amendments.Serials(), m.members.Roles, m.members.Notices(), m.Supervisors()}
+	return Governance{m.height, m.amendments.Succession, m.amendments.Waiting(), m.amendments.Serials(), m.members.Roles.Listed(), m.members.Notices(), m.Supervisors()}
 }
 
 // presentMembers shows package amendments the members. It follows a pointer to them, since a block that changes them

@@ -21,8 +21,13 @@ type Asset struct {
 // Height returns that of the block which the membership is as of.
 func (m *Membership) Height() uint64 { return m.height }
 
-// Roles returns who holds which role. Nothing in it may be changed.
-func (m *Membership) Roles() genesis.Roles { return m.members.Roles }
+// HasRole reports whether a member is an issuer, or a cash agent.
+func (m *Membership) HasRole(member uint64, role instruction.Role) bool {
+	return m.members.Roles.Has(member, role)
+}
+
+// Operators returns their members. They must not be changed.
+func (m *Membership) Operators() []uint64 { return m.members.Roles.Operators }
 
 // Holidays returns those that the operators have added, in order. They must not be changed.
 func (m *Membership) Holidays() []instruction.Date { return m.holidays }

@@ -52,9 +52,9 @@ func (l *Ledger) ListFrozen(listing Listing, shows func(instruction.Account) boo
 	var items []Holding
 	var names state.Directory
 	named, seen := uint32(math.MaxUint32), uint64(0)
-	for _, figure := range at.Members.Frozen {
+	for figure := range at.Members.Frozen.All() {
 		var item Holding
-		if account, bond, isAccount := figure.Frozen(); !isAccount {
+		if account, bond, isAccount := state.Figure(figure[0]).Frozen(); !isAccount {
 			item.Asset = state.AssetName(at.Assets.Codes[bond])
 		} else {
 			owner := at.Members.List[account.Member].ID

@@ -29,7 +29,7 @@ type Importer struct {
 // NewImporter starts the state after a block.
 func NewImporter(file *genesis.File, height uint64, time int64, roles genesis.Roles, used *refs.Memory) *Importer {
 	parts := registry{
-		Version:  state.Version{Height: height, Time: time, Clock: time, Members: &state.Members{Roles: roles}, Assets: new(state.Assets)},
+		Version:  state.Version{Height: height, Time: time, Clock: time, Members: state.NewMembers(roles), Assets: new(state.Assets)},
 		register: trades.NewRegister(), payouts: payouts.NewRegister(),
 		refs: used, users: new(users.Register), amendments: amendments.New(epoch.First(file)),
 	}
@@ -44,7 +44,7 @@ func (im *Importer) AddAsset(name string, owner uint64) {
 
 // CloseBond says that the last asset added has been repaid. The first block ends its open trades.
 func (im *Importer) CloseBond() {
-	im.at.Terms.Set(uint32(len(im.at.Supplies)-1), state.Terms{Repaid: true})
+	im.at.Terms.Put(uint32(len(im.at.Supplies)-1), state.Terms{Repaid: true})
 	im.at.register.BeginReview(nil)
 }
 

@@ -189,7 +189,7 @@ func (l *Ledger) entriesAt(locked func(func()), room *entryRoom, at *layer, memb
 	locked(func() {
 		room.present, later = l.store.Books[index].Read(room.present[:0], within, limit), l.undoBetween(at, l.tip())
 		if len(later) > 0 {
-			later[len(later)-1].Freeze() // Its block may go on.
+			later[len(later)-1].Freeze(index) // Its block may go on.
 		}
 	})
 	entries := within.Cut(room.present, limit)

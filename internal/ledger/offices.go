@@ -1,9 +1,6 @@
 package ledger
 
 import (
-	"slices"
-
-	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
 )
@@ -41,29 +38,21 @@ func (x *execution) govern(p *state.Prepared) instruction.Outcome {
 	return instruction.NotPermitted
 }
 
-func holdersOf(roles *genesis.Roles, role instruction.Role) *[]uint64 {
-	if role == instruction.Issuer {
-		return &roles.Issuers
-	}
-	return &roles.CashAgents
-}
-
 // setRole leaves a dismissed member's assets as they are. Nobody can change their supply until they are assigned.
 func (x *execution) setRole(subject uint64, role instruction.Role, held bool) instruction.Outcome {
 	switch {
 	case role == instruction.Supervisor && held:
 		return x.appointSupervisor(subject)
 	case role == instruction.Supervisor:
-		return x.dismissSupervisor(subject)
+		x.OwnMembers().DismissSupervisor(subject)
+		return instruction.Settled
 	case held && x.Members.IsNamedSupervisor(subject):
 		return instruction.NotPermitted
 	}
-	holders := holdersOf(&x.OwnMembers().Roles, role)
-	*holders = slices.DeleteFunc(slices.Clone(*holders), func(holder uint64) bool { return holder == subject })
-	if held {
-		*holders = append(*holders, subject)
+	if !held && role == instruction.Issuer && x.Members.Roles.Has(subject, role) {
+		x.paying.EndDismissed(subject)
 	}
-	x.paying.EndOutOfOffice()
+	x.OwnMembers().Roles.Set(subject, role, held)
 	return instruction.Settled
 }
 
@@ -73,18 +62,15 @@ func (x *execution) assign(asset string, subject uint64) instruction.Outcome {
 		role = instruction.CashAgent
 	}
 	index := x.Assets.Index(state.AssetCode(asset))
-	if index == state.UnknownAsset || !slices.Contains(*holdersOf(&x.Members.Roles, role), subject) {
+	if index == state.UnknownAsset || !x.Members.Roles.Has(subject, role) {
 		return instruction.NotPermitted
 	}
 	if role == instruction.Issuer && x.Protocol >= 4 && x.Assets.Owners[index] != subject {
 		x.OwnMembers().HandOver(state.Handover{Bond: state.AssetCode(asset), NoticeUntil: x.noticeUntil()}, x.block.Time)
 	}
-	own := x.OwnAssets()
-	own.Owners = slices.Clone(own.Owners)
-	own.Owners[index] = subject
-	if role == instruction.Issuer {
+	if x.SetOwner(index, subject); role == instruction.Issuer {
 		x.UnfixTerms(index)
 	}
-	x.paying.EndOutOfOffice()
+	x.paying.EndFormerIssuers(index)
 	return instruction.Settled
 }

@@ -75,7 +75,7 @@ func parseOpening(input string) (holdings []Holding, accounts []Account) {
 	return holdings, accounts
 }
 
-func (s *script) parseInstruction(words []string, now int64) (body []byte) {
+func (s *script) parseInstruction(words []string, now int64, adjustments ...func(*instruction.Instruction)) (body []byte) {
 	in := instruction.Instruction{Ref: words[0], Kind: must.Get(instruction.ParseKind(words[1])), Expiry: now + 60_000}
 	var keys [2]uint64
 	var signedAt int64
@@ -89,6 +89,9 @@ func (s *script) parseInstruction(words []string, now int64) (body []byte) {
 		} else if name, value, _ := strings.Cut(word, "="); !setSchedule(&in.Schedule, name, value) && !setUsers(&in, &keys, name, value) && !setRareField(&in, name, value) {
 			setField(&in, name, value)
 		}
+	}
+	for _, adjust := range adjustments {
+		adjust(&in)
 	}
 	cosigner, _ := in.Cosigner()
 	versions := map[uint64]uint64{cosigner: keys[1]}

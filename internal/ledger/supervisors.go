@@ -25,23 +25,17 @@ func (x *execution) appointSupervisor(subject uint64) instruction.Outcome {
 	switch {
 	case x.Members.IsNamedSupervisor(subject):
 		return instruction.Settled
-	case willOperate, x.Books[index].Accounts.Size() > 0, slices.Contains(slices.Concat(roles.Issuers, roles.CashAgents, roles.Operators), subject):
+	case willOperate, x.Books[index].Accounts.Size() > 0, slices.Contains(roles.Operators, subject),
+		roles.Has(subject, instruction.Issuer), roles.Has(subject, instruction.CashAgent):
 		return instruction.NotPermitted
 	}
-	own := x.OwnMembers()
-	own.Supervisors = append(slices.Clip(own.Supervisors), Supervisor{Member: subject, NoticeUntil: x.noticeUntil()})
+	x.OwnMembers().NameSupervisor(Supervisor{Member: subject, NoticeUntil: x.noticeUntil()})
 	x.amending.RetractListsWith(subject)
 	return instruction.Settled
 }
 
-func (x *execution) dismissSupervisor(subject uint64) instruction.Outcome {
-	own := x.OwnMembers()
-	own.Supervisors = slices.DeleteFunc(slices.Clone(own.Supervisors), func(s Supervisor) bool { return s.Member == subject })
-	return instruction.Settled
-}
-
-// Supervisors returns them all, also those whose notice is running. They must not be changed.
-func (m *Membership) Supervisors() []Supervisor { return m.members.Supervisors }
+// Supervisors returns them all, also those whose notice is running.
+func (m *Membership) Supervisors() []Supervisor { return m.members.Supervisors() }
 
 // Supervises reports whether a member may read every member's books at a time. That is the node's own, since a quiet
 // network's blocks have none.
@@ -52,6 +46,6 @@ func (m *Membership) Supervises(member uint64, now int64) bool {
 // MaySeeHolders reports whether a member may be told how much of an asset each member holds.
 func (m *Membership) MaySeeHolders(member uint64, name string, now int64) bool {
 	asset, registered := m.Asset(name)
-	isIssuer := asset.Owner == member && !instruction.IsCurrency(name) && slices.Contains(m.members.Roles.Issuers, member)
+	isIssuer := asset.Owner == member && !instruction.IsCurrency(name) && m.HasRole(member, instruction.Issuer)
 	return registered && (m.Supervises(member, now) || isIssuer && m.members.IsHandedOver(state.AssetCode(name), max(now, m.time)))
 }

@@ -85,6 +85,7 @@ func (x *Run) ownPayouts() *Register {
 	all := x.payouts
 	if !x.owned {
 		all.byKey, all.byBond, all.counts, x.owned = maps.Clone(all.byKey), maps.Clone(all.byBond), maps.Clone(all.counts), true
+		all.byIssuer, all.bySigner = all.byIssuer.Fork(), all.bySigner.Fork()
 	}
 	return all
 }
@@ -251,7 +252,7 @@ func (x *Run) permitPayout(in *instruction.Instruction) (state.Place, instructio
 // signersHoldOffice reports whether a payout is from its bond's issuer and, if it is a repayment, approved by enough operators.
 func (x *Run) signersHoldOffice(in *instruction.Instruction) bool {
 	issuer, bond := in.From.Member, x.Assets.Index(state.AssetCode(in.ISIN))
-	return slices.Contains(x.Members.Roles.Issuers, issuer) && bond != state.UnknownAsset && x.Assets.Owners[bond] == issuer &&
+	return x.Members.Roles.Has(issuer, instruction.Issuer) && bond != state.UnknownAsset && x.Assets.Owners[bond] == issuer &&
 		(in.Kind != instruction.Repay || x.Members.IsApproved(in))
 }
 
@@ -285,6 +286,7 @@ func (x *Run) advancePayout(p *payout) {
 	p = x.ownPayout(p.Newest.Key)
 	var progress instruction.Progress
 	if outcome == instruction.Paying {
+		x.ownPayouts().forgetSigners(p)
 		p.reserved, _ = p.terms.Entitlement(p.supply.Low)
 		progress.Moved.Amount = p.reserved
 		if from := x.cashOf(p, p.payer); p.reserved > 0 {
@@ -403,35 +405,43 @@ func (x *Run) Cancel(key instruction.RefKey) bool {
 
 // CancelSignedBy cancels the payouts that a member has sent, or has approved as an operator.
 func (x *Run) CancelSignedBy(id uint64) {
-	if !x.mayHaveSigned(id) {
-		return
-	}
-	x.endPayouts(instruction.Cancelled, func(in *instruction.Instruction) bool { return in.IsSignedBy(id) })
+	x.endPayouts(x.payouts.signedWith(id, 0, math.MaxUint64), instruction.Cancelled)
 }
 
 // CancelSignedWith cancels the payouts that one key has signed.
 func (x *Run) CancelSignedWith(id, version uint64) {
-	if x.mayHaveSigned(id) {
-		x.endPayouts(instruction.Cancelled, func(in *instruction.Instruction) bool { return in.IsSignedWith(id, version) })
-	}
-}
-
-func (x *Run) mayHaveSigned(id uint64) bool {
-	member, _ := x.Members.Index(id)
-	return x.payouts.counts[member] > 0 || slices.Contains(x.Members.Roles.Operators, id)
+	x.endPayouts(x.payouts.signedWith(id, version, version), instruction.Cancelled)
 }
 
 // EndOutOfOffice ends the payouts whose issuer or approvers have just lost their say. This can't wait
 // until they are due, which may be centuries away. Till then they would count towards their bond's maxPayoutsOfBond,
-// and a repayment would freeze the bond from its record time.
+// and a repayment would freeze the bond from its record time. It looks at all payouts, so it is not for an instruction.
 func (x *Run) EndOutOfOffice() {
-	x.endPayouts(instruction.NotPermitted, func(in *instruction.Instruction) bool { return !x.signersHoldOffice(in) })
+	x.endPayouts(x.payouts.where(func(p *payout) bool { return !x.signersHoldOffice(&p.terms) }), instruction.NotPermitted)
 }
 
-// endPayouts ends the payouts with the wanted terms, oldest first. It spares any that is paying, since a payout that
-// has begun must pay all holders.
-func (x *Run) endPayouts(ending instruction.Outcome, wanted func(terms *instruction.Instruction) bool) {
-	for _, p := range x.payouts.where(func(p *payout) bool { return p.step != instruction.Paying && wanted(&p.terms) }) {
-		x.reportPayout(x.ownPayout(p.Newest.Key), ending, instruction.Progress{})
+// EndFormerIssuers is EndOutOfOffice for a bond that has just been assigned.
+func (x *Run) EndFormerIssuers(bond uint32) {
+	var former []*payout
+	for _, key := range x.payouts.byBond[bond] {
+		if p := x.payouts.byKey[key]; !x.signersHoldOffice(&p.terms) {
+			former = append(former, p)
+		}
+	}
+	x.endPayouts(former, instruction.NotPermitted)
+}
+
+// EndDismissed is EndOutOfOffice for a member that ceases to be an issuer.
+func (x *Run) EndDismissed(id uint64) {
+	issuer, _ := x.Members.Index(id)
+	x.endPayouts(slices.Collect(x.payouts.of(issuer, 0)), instruction.NotPermitted)
+}
+
+// endPayouts spares any that is paying, since a payout that has begun must pay all holders.
+func (x *Run) endPayouts(oldestFirst []*payout, ending instruction.Outcome) {
+	for _, p := range oldestFirst {
+		if p.step != instruction.Paying {
+			x.reportPayout(x.ownPayout(p.Newest.Key), ending, instruction.Progress{})
+		}
 	}
 }

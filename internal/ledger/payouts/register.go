@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/btree"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
 )
 
@@ -14,6 +15,10 @@ type Register struct {
 	byKey  map[instruction.RefKey]*payout
 	byBond map[uint32][]instruction.RefKey
 	counts map[uint32]int // by the payer's member
+	// byIssuer is by that member and the payout's number.
+	byIssuer btree.Tree[[2]uint64, instruction.RefKey]
+	// bySigner has those that are not paying, by each signer's id, its key's version and the payout's number.
+	bySigner btree.Tree[[3]uint64, instruction.RefKey]
 	// numbered is how many payouts there have ever been.
 	numbered uint64
 	// outlook is nil if it is out of date. Only execution uses it.
@@ -27,6 +32,10 @@ func NewRegister() *Register {
 func (all *Register) add(p *payout) {
 	all.byKey[p.Newest.Key], all.byBond[p.bond] = p, append(slices.Clip(all.byBond[p.bond]), p.Newest.Key)
 	all.counts[p.payer.Member]++
+	all.byIssuer.Put([2]uint64{uint64(p.payer.Member), p.number}, p.Newest.Key)
+	for i := 0; i < len(p.terms.Signatures) && p.step != instruction.Paying; i++ {
+		all.bySigner.Put(p.signerKey(i), p.Newest.Key)
+	}
 	all.outlook = nil
 }
 
@@ -37,6 +46,42 @@ func (all *Register) remove(p *payout) {
 		delete(all.byBond, p.bond)
 	}
 	all.counts[p.payer.Member]--
+	all.byIssuer.Remove([2]uint64{uint64(p.payer.Member), p.number})
+	all.forgetSigners(p)
+}
+
+func (p *payout) signerKey(signer int) [3]uint64 {
+	return [3]uint64{p.terms.Signatures[signer].Member, p.terms.Signatures[signer].KeyVersion, p.number}
+}
+
+func (all *Register) forgetSigners(p *payout) {
+	for i := range p.terms.Signatures {
+		all.bySigner.Remove(p.signerKey(i))
+	}
+}
+
+// signedWith returns the payouts that are not paying, and that a member has signed with the keys from one version to another,
+// oldest first.
+func (all *Register) signedWith(id, first, last uint64) (found []*payout) {
+	for at, key := range all.bySigner.From([3]uint64{id, first}) {
+		if at[0] != id || at[1] > last {
+			break
+		}
+		found = append(found, all.byKey[key])
+	}
+	slices.SortFunc(found, byAge)
+	return slices.Compact(found)
+}
+
+// of yields an issuer's payouts, from a number on.
+func (all *Register) of(issuer uint32, first uint64) iter.Seq[*payout] {
+	return func(yield func(*payout) bool) {
+		for at, key := range all.byIssuer.From([2]uint64{uint64(issuer), first}) {
+			if at[0] != uint64(issuer) || !yield(all.byKey[key]) {
+				return
+			}
+		}
+	}
 }
 
 // where returns the wanted payouts, oldest first.
@@ -90,8 +135,8 @@ func (all *Register) OpenUnder(key instruction.RefKey) *state.OpenInstruction {
 
 // AppendListed appends at most so many of a member's payouts, from a number on. It also returns the number of the next, or 0.
 func (all *Register) AppendListed(items []state.OpenTrade, member uint32, first uint64, room int) (_ []state.OpenTrade, next uint64) {
-	for i, p := range all.where(func(p *payout) bool { return p.payer.Member == member && p.number >= first }) {
-		if i >= room {
+	for p := range all.of(member, first) {
+		if room--; room < 0 {
 			return items, p.number
 		}
 		items = append(items, state.OpenTrade{Body: p.Body, Step: p.step, Lapse: p.lapse})

@@ -1,8 +1,6 @@
 package state
 
 import (
-	"slices"
-
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
 
@@ -62,7 +60,7 @@ func (c CashAccount) Name(accounts *Directory) string {
 // IsAgentOf reports whether a currency is a member's, and that member a cash agent.
 func (v *Version) IsAgentOf(member, currency uint64) bool {
 	index := v.Assets.Index(currency)
-	return index != UnknownAsset && v.Assets.Owners[index] == member && slices.Contains(v.Members.Roles.CashAgents, member)
+	return index != UnknownAsset && v.Assets.Owners[index] == member && v.Members.Roles.Has(member, instruction.CashAgent)
 }
 
 // LocateWithdrawal is LocateBoth for an AskWithdrawal or a Sweep. It opens the agent's account for them.

@@ -18,13 +18,12 @@ const maxCutOffChanges, maxOffsets = 4096, 100_000
 // SetCutOffs changes them from a later date on, in place of any other change for that date.
 func (u *Update) SetCutOffs(in *instruction.Instruction) instruction.Outcome {
 	change, err := u.Calendar.ChangeOfCutOffs(in)
-	offsets := len(change.Zone.Offsets)
-	for _, other := range u.CutOffs {
-		if other.Date != change.Date {
-			offsets += len(other.Zone.Offsets)
-		}
-	}
+	u.ownCutOffs()
 	at, known := slices.BinarySearchFunc(u.CutOffs, change.Date, genesis.CutOffChange.Compare)
+	offsets := u.offsets + len(change.Zone.Offsets)
+	if known {
+		offsets -= len(u.CutOffs[at].Zone.Offsets)
+	}
 	switch {
 	case change.Date <= u.Calendar.DateAt(u.Time):
 		return instruction.DayHasBegun
@@ -33,13 +32,23 @@ func (u *Update) SetCutOffs(in *instruction.Instruction) instruction.Outcome {
 	case offsets > maxOffsets:
 		return instruction.LimitReached
 	case known:
-		u.CutOffs = slices.Replace(slices.Clone(u.CutOffs), at, at+1, change)
+		u.CutOffs[at] = change
 	case len(u.CutOffs) >= maxCutOffChanges:
 		return instruction.LimitReached
 	default:
-		u.CutOffs = slices.Insert(slices.Clone(u.CutOffs), at, change)
+		u.CutOffs = slices.Insert(u.CutOffs, at, change)
 	}
+	u.offsets = offsets
 	return instruction.Settled
+}
+
+func (u *Update) ownCutOffs() {
+	if !u.ownsCutOffs {
+		u.CutOffs, u.ownsCutOffs = slices.Clone(u.CutOffs), true
+		for _, change := range u.CutOffs {
+			u.offsets += len(change.Zone.Offsets)
+		}
+	}
 }
 
 // Hours returns the calendar with the cut-offs that are in force now. Don't keep it.

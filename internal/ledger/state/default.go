@@ -6,16 +6,9 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
 
-// A Mandate lets a successor take over a suspended member's accounts. Of those that fit an account, the latest counts.
-type Mandate struct {
-	// Accounts has a pattern for its identifier, as a user's rights do.
-	Accounts  instruction.Account
-	Successor uint64
-}
-
 // isFrozen reports whether an account's or a bond's figure is 1, as of now.
 func (u *Update) isFrozen(f Figure) bool {
-	_, isNow := slices.BinarySearch(u.Members.Frozen, f)
+	_, isNow := u.Members.Frozen.Find([1]uint64{uint64(f)})
 	return isNow != (u.leadOf(f).net != Supply{})
 }
 
@@ -69,14 +62,15 @@ func (u *Update) FreezeBond(isin string, frozen bool) instruction.Outcome {
 }
 
 func (u *Update) setFrozen(f Figure, frozen bool) instruction.Outcome {
-	switch at, was := slices.BinarySearch(u.Members.Frozen, f); {
+	key := [1]uint64{uint64(f)}
+	switch _, was := u.Members.Frozen.Find(key); {
 	case frozen && !was:
 		own := u.OwnMembers()
-		own.Frozen, own.HasEverFrozen = slices.Insert(slices.Clone(own.Frozen), at, f), true
+		own.Frozen.Add(key)
+		own.HasEverFrozen = true
 		u.noteChange(f, 1)
 	case !frozen && was:
-		own := u.OwnMembers()
-		if own.Frozen = slices.Delete(slices.Clone(own.Frozen), at, at+1); !u.noteChange(f, -1) {
+		if u.OwnMembers().Frozen.Remove(key); !u.noteChange(f, -1) {
 			u.LiftIfThawed(Event{Changed, uint64(f), -1})
 		}
 	}
@@ -108,25 +102,6 @@ func (u *Update) AwaitsCloseOut(member uint32) bool {
 func (e Event) ClosedOut() (member uint32, is bool) {
 	subject := Figure(e.Subject) ^ closeOutFigure
 	return uint32(subject), e.Kind == Changed && subject < unsolicitedFigure
-}
-
-// AddMandate takes the place of any for the same pattern.
-func (o *Oversight) AddMandate(next Mandate) {
-	o.Mandates = append(slices.DeleteFunc(slices.Clone(o.Mandates), func(m Mandate) bool { return m.Accounts == next.Accounts }), next)
-}
-
-// EndMandates ends all for a member's accounts.
-func (o *Oversight) EndMandates(member uint64) {
-	o.Mandates = slices.DeleteFunc(slices.Clone(o.Mandates), func(m Mandate) bool { return m.Accounts.Member == member })
-}
-
-func (o *Oversight) succeeds(successor uint64, account instruction.Account) bool {
-	for _, m := range slices.Backward(o.Mandates) {
-		if m.Accounts.Member == account.Member && instruction.AccountFits(m.Accounts.ID, account.ID) {
-			return m.Successor == successor && !o.IsNamedSupervisor(successor)
-		}
-	}
-	return false
 }
 
 // locateTakeOver is LocateBoth for a TakeOver. It opens the successor's account.

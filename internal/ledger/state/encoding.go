@@ -59,7 +59,7 @@ func DecodeKey(d *codec.Decoder) MemberKey {
 const hasOversight = 1 << 32
 
 func encodeRoles(e codec.Encoder, m *Members) {
-	roles := &m.Roles
+	roles := m.Roles.Listed()
 	for _, holders := range [][]uint64{roles.Issuers, roles.CashAgents, roles.Operators} {
 		e.Number(len(holders))
 		e.Numbers(holders...)
@@ -73,7 +73,7 @@ func encodeRoles(e codec.Encoder, m *Members) {
 }
 
 func decodeRoles(d *codec.Decoder, m *Members) {
-	roles := &m.Roles
+	var roles genesis.Roles
 	for _, holders := range []*[]uint64{&roles.Issuers, &roles.CashAgents, &roles.Operators} {
 		for count := d.Count(codec.Unlimited); count > 0 && d.Err == nil; count-- {
 			*holders = append(*holders, d.Number())
@@ -81,7 +81,7 @@ func decodeRoles(d *codec.Decoder, m *Members) {
 	}
 	threshold := d.Number()
 	roles.OperatorThreshold, roles.RecoveryDelay = uint32(threshold), genesis.Milliseconds(d.Number())
-	if threshold >= hasOversight {
+	if m.Roles = rolesOf(roles); threshold >= hasOversight {
 		m.decodeOversight(d)
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/btree"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/hashtable"
 )
 
@@ -27,18 +28,18 @@ type Member struct {
 type Members struct {
 	List    []MemberRecord
 	indexes hashtable.Index
-	// Roles has no supervisors: Oversight does.
-	Roles genesis.Roles
+	// byBIC has the indexes of those that have one, by keyOfName.
+	byBIC btree.Tree[[3]uint64, uint32]
+	Roles Roles
 	Oversight
 }
 
 // NewMembers returns the roles of a genesis file, with no member added yet. Its supervisors need no notice.
 func NewMembers(roles genesis.Roles) *Members {
-	m := &Members{Roles: roles}
+	m := &Members{Roles: rolesOf(roles)}
 	for _, supervisor := range roles.Supervisors {
-		m.Supervisors = append(m.Supervisors, Supervisor{Member: supervisor})
+		m.NameSupervisor(Supervisor{Member: supervisor})
 	}
-	m.Roles.Supervisors = nil
 	return m
 }
 
@@ -84,23 +85,24 @@ func (m *Members) IsPresentKey(id uint64, key genesis.Key) bool {
 	return holder != nil && holder.Keys[len(holder.Keys)-1].Key == instruction.Key(key)
 }
 
-// WithBIC returns the member that has a BIC, or nil. Only an Admit or a desk's query asks this, so it scans the list
-// and keeps no index.
+// WithBIC returns the member that has a BIC, or nil.
 func (m *Members) WithBIC(bic string) *MemberRecord {
-	index := slices.IndexFunc(m.List, func(listed MemberRecord) bool { return listed.BIC == bic })
-	if bic == "" || index < 0 {
-		return nil
+	if index, found := m.byBIC.Find(keyOfName(0, bic)); found {
+		return &m.List[index]
 	}
-	return &m.List[index]
+	return nil
 }
 
 func (m *Members) Add(newcomer MemberRecord) {
+	if newcomer.BIC != "" {
+		m.byBIC.Put(keyOfName(0, newcomer.BIC), uint32(len(m.List)))
+	}
 	m.List = append(m.List, newcomer)
 	m.indexes.Set(newcomer.ID, uint32(len(m.List)-1))
 }
 
 func (m *Members) clone() *Members {
-	return &Members{slices.Clone(m.List), m.indexes.Clone(), m.Roles, m.Oversight}
+	return &Members{slices.Clone(m.List), m.indexes.Clone(), m.byBIC.Fork(), m.Roles.fork(), m.Oversight.fork()}
 }
 
 // Authorise decides whether an instruction's signers may speak for it. An instruction that fails gets no outcome, and

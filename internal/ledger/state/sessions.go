@@ -23,9 +23,10 @@ func (u *Update) AddHoliday(date instruction.Date) instruction.Outcome {
 	case len(u.Holidays) >= MaxAddedHolidays:
 		return instruction.LimitReached
 	default:
-		u.Holidays = slices.Insert(slices.Clone(u.Holidays), at, date)
-		if u.Protocol >= 3 {
-			u.HolidayHeights = maps.Collect(maps.All(u.HolidayHeights))
+		if !u.ownsHolidays {
+			u.Holidays, u.HolidayHeights, u.ownsHolidays = slices.Clone(u.Holidays), maps.Collect(maps.All(u.HolidayHeights)), true
+		}
+		if u.Holidays = slices.Insert(u.Holidays, at, date); u.Protocol >= 3 {
 			u.HolidayHeights[date] = u.Height
 		}
 	}

@@ -140,11 +140,14 @@ type Update struct {
 	Now                          int64
 	Budget                       Budget
 
-	parent       *Version
-	undo         *UndoLog
-	positions    hash.Hash
-	ownsSupplies bool
-	sessions     [2]knownSession
+	parent    *Version
+	undo      *UndoLog
+	positions hash.Hash
+	// These say which tables the block has copied.
+	ownsSupplies, ownsOwners, ownsTerms, ownsHolidays, ownsCutOffs bool
+	// offsets counts those of all the zones in CutOffs, once the block owns them.
+	offsets  int
+	sessions [2]knownSession
 	// hours is what Hours has returned at the time hoursAt.
 	hours   genesis.Calendar
 	hoursAt int64

@@ -59,22 +59,22 @@ func (u *Update) SetSupply(asset uint32, changed Supply) {
 // An issuance is how much of a bond or a currency an instruction creates or destroys.
 type issuance struct {
 	code, quantity uint64
-	// entitled are the members who may do so: the issuers for a bond, and the cash agents for a currency.
-	entitled []uint64
+	// entitled is the role that it takes.
+	entitled instruction.Role
 	shortage instruction.Outcome
 }
 
 func (u *Update) issuanceOf(p *Prepared) issuance {
 	if p.Kind == instruction.Issue || p.Kind == instruction.Redeem {
-		return issuance{p.Bond, p.Quantity, u.Members.Roles.Issuers, instruction.ShortOfSecurities}
+		return issuance{p.Bond, p.Quantity, instruction.Issuer, instruction.ShortOfSecurities}
 	}
-	return issuance{p.Cash, p.Amount, u.Members.Roles.CashAgents, instruction.ShortOfCash}
+	return issuance{p.Cash, p.Amount, instruction.CashAgent, instruction.ShortOfCash}
 }
 
 // permit returns an account's position in the asset, if an instruction's sender may change its supply there.
 func (u *Update) permit(p *Prepared, s issuance, account instruction.Account) (Place, instruction.Outcome) {
 	sender := p.By
-	if !slices.Contains(s.entitled, sender) || !u.Assets.mayChange(sender, s.code) {
+	if !u.Members.Roles.Has(sender, s.entitled) || !u.Assets.mayChange(sender, s.code) {
 		return Place{}, instruction.NotPermitted
 	}
 	if _, _, refusal := u.parties(sender, account.Member); refusal != Unrefused {
@@ -146,7 +146,7 @@ func (u *Update) makeAsset(owner, code uint64) uint32 {
 	}
 	u.OwnMembers().Find(owner).AssetsMade++
 	u.noteChange(assetsFigure, 1)
-	own := u.OwnAssets()
+	own := u.ownAssets()
 	own.Owners = append(own.Owners, owner)
 	return own.Add(code)
 }
@@ -167,10 +167,19 @@ func (u *Update) Destroy(p *Prepared) instruction.Outcome {
 	return instruction.Settled
 }
 
-// OwnAssets returns this block's own copy of the assets, to be changed.
-func (u *Update) OwnAssets() *Assets {
+// ownAssets returns this block's own copy of the assets, to be changed.
+func (u *Update) ownAssets() *Assets {
 	if u.Assets == u.parent.Assets {
 		u.Assets = u.Assets.clone()
 	}
 	return u.Assets
+}
+
+// SetOwner gives an asset another issuer or cash agent.
+func (u *Update) SetOwner(asset uint32, owner uint64) {
+	own := u.ownAssets()
+	if !u.ownsOwners {
+		own.Owners, u.ownsOwners = slices.Clone(own.Owners), true
+	}
+	own.Owners[asset] = owner
 }

@@ -41,13 +41,20 @@ func (t *TermsTable) Of(asset uint32) *Terms {
 	return &noTerms
 }
 
-// Set leaves all earlier copies of the table as they are.
-func (t *TermsTable) Set(asset uint32, terms Terms) {
-	t.pages = slices.Clone(t.pages)
-	if page := t.pageOf(asset); *page != nil {
-		*page = new(**page)
+// setTerms leaves the parent block's table as it is. A block copies each part of that once at most.
+func (u *Update) setTerms(asset uint32, terms Terms) {
+	if !u.ownsTerms {
+		u.Terms.pages, u.ownsTerms = slices.Clone(u.Terms.pages), true
 	}
-	t.put(asset, terms)
+	u.Terms.ownPage(asset, &u.parent.Terms)
+	u.Terms.Put(asset, terms)
+}
+
+// ownPage copies an asset's page, if the table shares it with an earlier one.
+func (t *TermsTable) ownPage(asset uint32, earlier *TermsTable) {
+	if page := int(asset / termsPerPage); page < len(earlier.pages) && t.pages[page] != nil && t.pages[page] == earlier.pages[page] {
+		t.pages[page] = new(*t.pages[page])
+	}
 }
 
 func (t *TermsTable) pageOf(asset uint32) **[termsPerPage]Terms {
@@ -57,7 +64,8 @@ func (t *TermsTable) pageOf(asset uint32) **[termsPerPage]Terms {
 	return &t.pages[asset/termsPerPage]
 }
 
-func (t *TermsTable) put(asset uint32, terms Terms) {
+// Put changes the table in place, and so any copy that shares the page.
+func (t *TermsTable) Put(asset uint32, terms Terms) {
 	page := t.pageOf(asset)
 	if *page == nil {
 		*page = new([termsPerPage]Terms)
@@ -109,10 +117,8 @@ func (t *TermsTable) Load(read func(rowlog.Put) error, earlier *TermsTable) erro
 			d.Fail("the terms of no asset")
 			return d.Err
 		}
-		if page := asset / termsPerPage; page < uint64(len(earlier.pages)) && t.pages[page] != nil && t.pages[page] == earlier.pages[page] {
-			t.pages[page] = new(*t.pages[page])
-		}
-		t.put(uint32(asset), row)
+		t.ownPage(uint32(asset), earlier)
+		t.Put(uint32(asset), row)
 		return d.Finish()
 	})
 }
@@ -186,13 +192,13 @@ func (u *Update) CheckTrade(p *Prepared) (Lot, instruction.Outcome) {
 // Register enters a bond or a currency in the register, or gives a bond its terms. A bond counts as held while an
 // issue of it awaits its turn.
 func (u *Update) Register(p *Prepared, isBeingIssued bool) instruction.Outcome {
-	code, entitled, given := AssetCode(p.Asset), u.Members.Roles.Issuers, p.BondTerms
+	code, entitled, given := AssetCode(p.Asset), instruction.Issuer, p.BondTerms
 	if given == nil {
-		entitled = u.Members.Roles.CashAgents
+		entitled = instruction.CashAgent
 	}
 	asset := u.Assets.Index(code)
 	switch terms := u.Terms.Of(asset); {
-	case !slices.Contains(entitled, p.By) || !u.Assets.mayChange(p.By, code):
+	case !u.Members.Roles.Has(p.By, entitled) || !u.Assets.mayChange(p.By, code):
 		return instruction.NotPermitted
 	case u.Members.Find(p.By).Suspended:
 		return instruction.MemberSuspended
@@ -213,7 +219,7 @@ func (u *Update) Register(p *Prepared, isBeingIssued bool) instruction.Outcome {
 	}
 	if given != nil {
 		u.noteChange(decimalsFigure|Figure(asset), int64(given.FaceDecimals)-int64(u.Terms.Of(asset).FaceDecimals))
-		u.Terms.Set(asset, Terms{Lot: Lot{given.Minimum, given.Multiple}, Maturity: uint32(given.Maturity), Currency: uint16(AssetCode(given.Currency)),
+		u.setTerms(asset, Terms{Lot: Lot{given.Minimum, given.Multiple}, Maturity: uint32(given.Maturity), Currency: uint16(AssetCode(given.Currency)),
 			FaceDecimals: given.FaceDecimals, Fixed: true})
 	}
 	return instruction.Settled
@@ -234,7 +240,7 @@ func (u *Update) mayChangeIssued(terms *Terms, given *instruction.BondTerms) boo
 func (u *Update) UnfixTerms(bond uint32) {
 	if terms := *u.Terms.Of(bond); terms.Fixed || u.Protocol >= 3 {
 		terms.Fixed, terms.Assigned = false, u.Protocol >= 3
-		u.Terms.Set(bond, terms)
+		u.setTerms(bond, terms)
 	}
 }
 
@@ -242,5 +248,5 @@ func (u *Update) UnfixTerms(bond uint32) {
 func (u *Update) CloseBond(bond uint32) {
 	terms := *u.Terms.Of(bond)
 	terms.Repaid = true
-	u.Terms.Set(bond, terms)
+	u.setTerms(bond, terms)
 }

@@ -10,6 +10,8 @@ import (
 type UndoLog struct {
 	changes []change
 	newest  []uint32 // by member index; counts from 1, and 0 is none
+	// first is the member with which newest begins. It is 0 but in a frozen copy.
+	first uint32
 	// accounts has, by member index, the accounts that the block opened or changed, oldest first.
 	accounts map[uint32][]accountChange
 }
@@ -50,16 +52,20 @@ func (u *UndoLog) recordAccount(member uint32, change accountChange) {
 	u.accounts[member] = append(u.accounts[member], change)
 }
 
-// Freeze makes a copy of a log fit for Overwritten, however many more changes the original gets.
-func (u *UndoLog) Freeze() { u.newest = slices.Clone(u.newest) }
+// Freeze makes a copy of a log fit for one member's Overwritten, however many more changes the original gets.
+func (u *UndoLog) Freeze(member uint32) { u.newest, u.first = []uint32{u.newestOf(member)}, member }
+
+func (u *UndoLog) newestOf(member uint32) uint32 {
+	if at := member - u.first; at < uint32(len(u.newest)) {
+		return u.newest[at]
+	}
+	return 0
+}
 
 // Overwritten yields a member's changes, newest first: each position and what it held before.
 func (u *UndoLog) Overwritten(member uint32) iter.Seq2[Position, uint64] {
 	return func(yield func(Position, uint64) bool) {
-		if int(member) >= len(u.newest) {
-			return
-		}
-		for at := u.newest[member]; at != 0; at = u.changes[at-1].previous {
+		for at := u.newestOf(member); at != 0; at = u.changes[at-1].previous {
 			if c := &u.changes[at-1]; !yield(c.at.Place().Position, c.before) {
 				return
 			}
@@ -85,5 +91,5 @@ func (u *UndoLog) RevertAccounts(member uint32, accounts *Directory) {
 
 // HasWritten reports whether the block wrote any position of a member's.
 func (u *UndoLog) HasWritten(member uint32) bool {
-	return int(member) < len(u.newest) && u.newest[member] != 0
+	return u.newestOf(member) != 0
 }

@@ -86,17 +86,16 @@ func (s *Server) ListMembers(ctx context.Context, request *v1.ListMembersRequest
 }
 
 func (s *Server) rolesOf(member uint64, final *ledger.Membership) (roles []string) {
-	all := final.Roles()
 	if final.Supervises(member, s.backend.Now().UnixMilli()) {
 		roles = append(roles, instruction.Supervisor.String())
 	}
-	for _, role := range []struct {
-		name    string
-		holders []uint64
-	}{{instruction.Issuer.String(), all.Issuers}, {instruction.CashAgent.String(), all.CashAgents}, {"operator", all.Operators}} {
-		if slices.Contains(role.holders, member) {
-			roles = append(roles, role.name)
+	for _, role := range []instruction.Role{instruction.Issuer, instruction.CashAgent} {
+		if final.HasRole(member, role) {
+			roles = append(roles, role.String())
 		}
+	}
+	if slices.Contains(final.Operators(), member) {
+		roles = append(roles, "operator")
 	}
 	return roles
 }
