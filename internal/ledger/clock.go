@@ -160,7 +160,9 @@ func (x *execution) reach(e state.Event) {
 		} else if member, has := e.Reinstated(); has {
 			x.trading.Lift(state.Suspension, member)
 		} else if member, is := e.ClosedOut(); is {
-			x.trading.CloseOut(member)
+			if !x.trading.ContinueCloseOut(member) {
+				return
+			}
 		} else {
 			x.LiftIfThawed(e)
 		}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/rule"
 )
 
 // handleDefault carries out the kinds that a supervisor and the operators sign together.
@@ -31,9 +32,11 @@ func (x *execution) handleDefault(p *state.Prepared) instruction.Outcome {
 	case p.Kind == instruction.MoveAccounts:
 		x.OwnMembers().AddMandate(state.Mandate{Accounts: instruction.Account{Member: p.From.Member, ID: strings.Clone(p.From.ID)}, Successor: p.Subject})
 	default:
-		if member, _ := x.Members.Index(p.Subject); !x.DeferCloseOut(member) {
-			x.trading.CloseOut(member)
+		if rule.CloseOutIsAReview.HoldsIn(x.Protocol) {
+			x.vetting.CloseOut(p.Subject)
 		}
+		member, _ := x.Members.Index(p.Subject)
+		x.trading.CloseOut(member)
 	}
 	return instruction.Settled
 }

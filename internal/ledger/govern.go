@@ -7,6 +7,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/rule"
 )
 
 func (x *execution) admit(p *state.Prepared) instruction.Outcome {
@@ -83,7 +84,7 @@ func (x *execution) reinstate(subject uint64) instruction.Outcome {
 	switch member, known := x.Members.Index(subject); {
 	case !known:
 		return instruction.UnknownMember
-	case x.AwaitsCloseOut(member): // That would end its later trades too.
+	case x.AwaitsCloseOut(member) && !rule.CloseOutIsAReview.HoldsIn(x.Protocol): // That would end its later trades too.
 		return instruction.NotPermitted
 	}
 	x.SetSuspended(subject, false)

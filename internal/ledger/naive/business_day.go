@@ -85,7 +85,7 @@ func (n *Ledger) isOnHoliday(time int64) bool {
 }
 
 func (n *Ledger) hasCutOff(in instruction.Instruction) bool {
-	return in.Kind.IsTrade() && n.hours().HasCutOff(in.Amount > 0)
+	return (in.Kind.IsTrade() || in.Kind == instruction.TakeOver) && n.hours().HasCutOff(in.Amount > 0)
 }
 
 func (n *Ledger) isClosed(in instruction.Instruction, time int64) bool {

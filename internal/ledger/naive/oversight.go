@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/rule"
 )
 
 // oversight is docs/specification/supervision.md. Its maps are copied before they are changed.
@@ -85,6 +86,8 @@ func (n *Ledger) handleDefault(in instruction.Instruction) instruction.Outcome {
 		return instruction.NotSuspended
 	case in.Kind == instruction.MoveAccounts:
 		n.mandates = append(slices.Clip(n.mandates), in)
+	case rule.CloseOutIsAReview.HoldsIn(n.protocol):
+		n.closeOut(defaulter)
 	default:
 		n.revokers[defaulter] = true
 		for _, t := range n.trades {
@@ -92,6 +95,17 @@ func (n *Ledger) handleDefault(in instruction.Instruction) instruction.Outcome {
 		}
 	}
 	return instruction.Settled
+}
+
+func (n *Ledger) closeOut(member uint64) {
+	others := []instruction.Kind{instruction.AskWithdrawal, instruction.Sweep, instruction.Redeem, instruction.Withdraw}
+	n.endWaiters(n.waiters(func(in instruction.Instruction) bool {
+		return in.IsSignedBy(member) && (in.Kind.IsTrade() || slices.Contains(others, in.Kind))
+	}), instruction.ClosedOut)
+	for _, t := range n.where(func(t *trade) bool { return t.sidesOf(member) != 0 }) {
+		t.revoked, t.isClosedOut = t.revoked|t.sidesOf(member), true
+		n.catchUp(t)
+	}
 }
 
 // freezeOn returns the refusal that a freeze gives a transfer, or 0.

@@ -64,13 +64,17 @@ func TestRoughDaysFindThatNodesOfProtocolVersion2Disagree(t *testing.T) {
 	t.Error("no day has shown that")
 }
 
-func TestRoughDaysHaveEveryKindButAmendments(t *testing.T) {
-	validators, unseen := chaintest.New(t, []uint64{1}).Genesis.Validators, []instruction.Kind{}
+func kindsButAmendments() (kinds []instruction.Kind) {
 	for kind := range instruction.Kind(0x80) {
 		if _, err := instruction.ParseKind(kind.String()); err == nil && kind != instruction.Amend && kind != instruction.Petition && kind != instruction.Retract {
-			unseen = append(unseen, kind)
+			kinds = append(kinds, kind)
 		}
 	}
+	return kinds
+}
+
+func TestRoughDaysHaveEveryKindButAmendments(t *testing.T) {
+	validators, unseen := chaintest.New(t, []uint64{1}).Genesis.Validators, kindsButAmendments()
 	for seed := uint64(0); seed < 300 && len(unseen) > 0; seed += 3 {
 		d := newRoughDay(seed, validators, roughness{hasRivalSides: true, isWide: true})
 		must.Get(d.play(budgets[2], new(sync.Map)))
@@ -116,13 +120,13 @@ func newRoughDay(seed uint64, validators []genesis.Validator, kind roughness) *d
 		d.blocks[i] = d.next
 	}
 	if kind.isWide && seed%3 == 0 {
-		d.addAnything()
+		d.addAnything(func(int) bool { return true })
 	}
 	return d
 }
 
-// addAnything adds instructions of all kinds, by users too. The naive ledger only says which keys and approvals there are.
-func (d *day) addAnything() {
+// addAnything adds instructions of all kinds to some blocks, by users too. The naive ledger only says which keys and approvals there are.
+func (d *day) addAnything(isWanted func(height int) bool) {
 	anything, n := ledgertest.NewSource(d.seed), naive.New(d.file, d.holdings, naive.Limits(d.open(math.MaxInt).Limits))
 	anything.Schedules, anything.Payouts, anything.Collateral, anything.Unordered = true, true, true, true
 	anything.Locks, anything.Oversight = d.seed%2 == 1, d.seed%4 >= 2
@@ -131,7 +135,7 @@ func (d *day) addAnything() {
 		for id, member := range n.Members {
 			versions[id] = member.KeyVersion
 		}
-		if anything.Staff, anything.Height = ledgertest.StaffOf(n), uint64(i+1); i%2 == 0 {
+		if anything.Staff, anything.Height = ledgertest.StaffOf(n), uint64(i+1); i%2 == 0 && isWanted(i) {
 			block.Bodies = append(block.Bodies, anything.Block(16, block.Time, versions)...)
 		}
 		n = n.After(block.Time, block.Bodies)

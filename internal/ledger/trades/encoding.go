@@ -42,7 +42,10 @@ func (r *Register) Changed(since *Register) rowlog.Rows {
 func encodeClock(e codec.Encoder, r *Register) {
 	e.Numbers(uint64(r.phase), uint64(r.cycle), r.reviewing, uint64(r.lastCycle), uint64(r.nextSweep))
 	e.Numbers(uint64(r.pass.size), uint64(r.pass.repeats), codec.PackFlags(r.pass.begun, r.pass.strict, r.pass.putOff, r.recording, r.rolling, r.called != 0, r.wasMadeUp, r.lifted.Len() > 0,
-		r.claimedOn.Len() > 0, r.owesCycle, r.keptForSeniors, r.seniorsTried))
+		r.claimedOn.Len() > 0, r.owesCycle, r.keptForSeniors, r.seniorsTried, r.closingOut != 0))
+	if r.closingOut != 0 {
+		e.Numbers(r.closingOut)
+	}
 	if r.called != 0 {
 		e.Numbers(uint64(r.called))
 	}
@@ -149,9 +152,12 @@ func (d *registerDecoder) register() *Register {
 func (d *registerDecoder) clock(r *Register) {
 	r.moment = moment{phase: phase(d.Number()), cycle: CycleKind(d.Number()), reviewing: d.Number()}
 	r.lastCycle, r.nextSweep, r.pass.size, r.pass.repeats = int64(d.Number()), int64(d.Number()), int(d.Number()), int(d.Number())
-	var hasCalled, hasLifted, hasClaimed bool
+	var hasCalled, hasLifted, hasClaimed, isClosingOut bool
 	if d.Flags(&r.pass.begun, &r.pass.strict, &r.pass.putOff, &r.recording, &r.rolling, &hasCalled, &r.wasMadeUp, &hasLifted, &hasClaimed, &r.owesCycle,
-		&r.keptForSeniors, &r.seniorsTried); hasCalled {
+		&r.keptForSeniors, &r.seniorsTried, &isClosingOut); isClosingOut {
+		r.closingOut = d.Number()
+	}
+	if hasCalled {
 		r.called = int64(d.Number())
 	}
 	if hasLifted {

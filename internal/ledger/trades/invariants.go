@@ -25,6 +25,7 @@ func (x *Run) CheckInvariants() {
 		return
 	}
 	q, rebuilt := x.queues, QueuesOf(x.register)
+	rebuilt.pressure.heedsHeldLocks = q.pressure.heedsHeldLocks
 	invariant.Check(haveSameKeys(&q.dated, &rebuilt.dated) && q.alarms.agreesWith(&rebuilt.alarms) && haveSameKeys(&q.fresh, &rebuilt.fresh) &&
 		haveSameKeys(&q.short, &rebuilt.short) && haveSameKeys(&q.otherLegs, &rebuilt.otherLegs) && haveSameKeys(&q.links.keys, &rebuilt.links.keys) &&
 		haveSameKeys(&q.transfers, &rebuilt.transfers) && haveSameKeys(&q.owing, &rebuilt.owing) && haveSameKeys(&q.heirs, &rebuilt.heirs) && haveSameKeys(&q.obstructed, &rebuilt.obstructed) &&

@@ -29,7 +29,7 @@ func (x *Run) Enter(p *state.Prepared, body []byte) instruction.Outcome {
 			return refusal
 		}
 	}
-	if x.Overtaking && x.mayBeRepaid(&t) {
+	if x.Overtaking && (x.mayBeRepaid(&t) || x.mayBeClosedOut(&t)) {
 		return x.enterLater(p, new(t), lot)
 	}
 	if max(t.due, x.Now) > t.giveUp {

@@ -102,7 +102,7 @@ func fairShare(wants []int, total int) int {
 // staysFunded reports whether nothing in the backlog can change a funded trade, or make new debts for its positions.
 func (x *Run) staysFunded(t *trade, h Hazards) bool {
 	d := &x.queues.debts
-	if t.hasLock() && x.isEntangled(t) { // What waits may be its agent's.
+	if x.mayBeClosedOut(t) || t.hasLock() && x.isEntangled(t) { // What waits may be a lock's agent's.
 		return false
 	}
 	for _, member := range t.members {

@@ -28,6 +28,9 @@ type pressure struct {
 	night   night
 	// releases counts those that await their turn. Without one, the backlog settles no held trade.
 	releases int
+	// A lock can end though it is held. heldLocks counts those, and unlockings the requests that await their turn and may end one.
+	heldLocks, unlockings int
+	heedsHeldLocks        bool
 }
 
 // A night has the trades that await one due time apart. To add up half a million as the horizon passes them would hold up a
@@ -121,7 +124,7 @@ func (q *Queues) pressing(time int64) (all [3]*flows, count int) {
 	p := &q.pressure
 	q.moveHorizon(time)
 	all[0], count = &p.due, 1
-	if p.releases > 0 {
+	if p.releases > 0 || p.heedsHeldLocks && p.heldLocks > 0 && p.unlockings > 0 {
 		all[count], count = &p.held, count+1
 	}
 	if p.night.next != (datedKey{}) && p.night.next.time() <= time {

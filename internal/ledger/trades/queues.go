@@ -271,7 +271,11 @@ func (q *Queues) count(t *trade, queued shortKey, change int) {
 	case t.awaitsTurn():
 		if q.awaited.count(t, change); t.kind == instruction.Release {
 			q.pressure.releases += change
+		} else if t.kind == instruction.Unlock || t.kind == instruction.Cancel {
+			q.pressure.unlockings += change
 		}
+	case t.isLocked() && t.held != 0:
+		q.pressure.heldLocks += change
 	case t.isUntried() && change > 0:
 		q.untried.Add([1]uint64{t.number})
 	case t.isUntried():

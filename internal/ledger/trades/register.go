@@ -28,6 +28,8 @@ type Register struct {
 	numbered uint64
 	// revocationTurn is the member with whom the next block's work on revocations starts.
 	revocationTurn uint32
+	// closingOut is the number from which the close-out at the head of the agenda goes on, or 0 if the clock has yet to begin one.
+	closingOut uint64
 	// revokedKeys has the number of the last revocation that named a key, by member index and version.
 	revokedKeys btree.Tree[[2]uint64, uint32]
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/rule"
 )
 
 // target returns the trade that a Hold, a Release or a Cancel is about, and the sides on which its
@@ -142,21 +143,37 @@ func (x *Run) disown(old *trade, revoked instruction.Sides) {
 		x.end(old, instruction.Cancelled)
 		return
 	}
-	t := new(*old)
-	t.revocations = x.revocationsOf(t)
-	if t.cancelling&revoked != 0 {
-		x.EmitFor(new(*t.request), instruction.Cancelled, nil)
-		t.cancelling, t.request = 0, nil
-	}
-	if t.isLocked() { // The hold only keeps a payment from starting.
-		t.held |= revoked
-		x.replace(old, t)
+	if old.isLocked() {
+		x.holdLock(old, revoked)
 		return
 	}
+	t := x.withoutRequestOf(old, revoked)
 	t.leaveQueue()
 	t.disinherit(revoked)
 	t.held, t.step = t.held|revoked, instruction.OnHold
 	x.report(old, t, instruction.OnHold, t.progress())
+}
+
+// holdLock is disown for a locked trade. The hold only keeps a payment from starting.
+func (x *Run) holdLock(old *trade, revoked instruction.Sides) {
+	t := x.withoutRequestOf(old, revoked)
+	t.held |= revoked
+	x.replace(old, t)
+}
+
+// withoutRequestOf returns a copy of a trade that has allowed for all revocations so far, and cancels any Cancel of the revoked sides.
+func (x *Run) withoutRequestOf(old *trade, revoked instruction.Sides) *trade {
+	t := new(*old)
+	t.revocations = x.revocationsOf(t)
+	if t.cancelling&revoked != 0 {
+		var said *instruction.Progress
+		if rule.CloseOutIsAReview.HoldsIn(x.Protocol) { // It counts as of the clock's time.
+			said = x.Said(instruction.Progress{})
+		}
+		x.EmitFor(new(*t.request), instruction.Cancelled, said)
+		t.cancelling, t.request = 0, nil
+	}
+	return t
 }
 
 // PassOnRevocations applies revocations to the next few trades. The members that have revoked a key take turns, a trade

@@ -19,7 +19,7 @@ func (x *Run) EnterSweep(p *state.Prepared, body []byte) instruction.Outcome {
 	}
 	t := tradeOf(&p.Instruction, body, state.Ref{Key: p.OwnKey}, from, to, x.Calendar)
 	switch {
-	case x.Overtaking && (x.IsNamed(p.OwnKey) || x.contestsShare(p, t)):
+	case x.Overtaking && (x.IsNamed(p.OwnKey) || x.mayBeClosedOut(&t) || x.contestsShare(p, t)):
 		return x.enterLater(p, &t, state.Lot{})
 	case x.isLinkedTo(p.OwnKey):
 		return instruction.LinksContradict

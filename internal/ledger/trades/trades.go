@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/rule"
 )
 
 // Rest is what open trades need to know of the rest of the ledger.
@@ -63,6 +64,6 @@ type UndoLog struct {
 
 // Begin starts a block, which changes its own fork of the register, and the queues.
 func Begin(u *state.Update, r *Register, q *Queues, log *UndoLog, rest Rest) *Run {
-	q.register = r
+	q.register, q.pressure.heedsHeldLocks = r, rule.HeldLocksMayEnd.HoldsIn(u.Protocol)
 	return &Run{Update: u, register: r, queues: q, log: log, rest: rest}
 }

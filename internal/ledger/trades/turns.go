@@ -139,8 +139,8 @@ func (x *Run) requestMustWait(p *state.Prepared, target *trade) bool {
 	sender, _ := x.Members.Index(p.By)
 	hasClosed := target.cutOff != 0 && target.cutOff <= x.Now || x.NextChangeOfHours(x.Clock-1) <= x.Now
 	mayHaveSettled := target.isOwed() && target.due <= x.Now && x.Protocol >= 3 && (!target.isLocked() || x.unlockingContests(target))
-	return x.isFor(target, sender) && (p.Kind == instruction.Modify || mayHaveSettled || x.mayBeRepaid(target) || hasClosed || x.isEntangled(target) || x.IsNamed(p.OwnKey) ||
-		len(x.couponsUnreviewed(target)) > 0 || p.Kind == instruction.Release && x.firstHeir(target, instruction.BothSides) != nil)
+	return x.isFor(target, sender) && (p.Kind == instruction.Modify || mayHaveSettled || x.mayBeRepaid(target) || x.mayBeClosedOut(target) || hasClosed || x.isEntangled(target) ||
+		x.IsNamed(p.OwnKey) || len(x.couponsUnreviewed(target)) > 0 || p.Kind == instruction.Release && x.firstHeir(target, instruction.BothSides) != nil)
 }
 
 func (x *Run) request(p *state.Prepared, body []byte, lot state.Lot) instruction.Outcome {

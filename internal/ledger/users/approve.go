@@ -141,6 +141,22 @@ func (x *Run) cancelSigned(member, first, last uint64) {
 	}
 }
 
+// CloseOut ends what a member has signed and would move its assets, oldest first. It may still unlock, and see to its keys.
+func (x *Run) CloseOut(member uint64) {
+	var agreed []*waiter
+	for key, w := range x.register.byMember.From([2]uint64{member}) {
+		if key[0] != member {
+			break
+		}
+		if kind := w.terms.Kind; kind.IsTrade() || kind.IsWithdrawing() || kind == instruction.Redeem || kind == instruction.Withdraw {
+			agreed = append(agreed, w)
+		}
+	}
+	for _, w := range agreed {
+		x.end(w, instruction.ClosedOut)
+	}
+}
+
 // EndExpired ends the next few instructions that nobody has approved by their expiry.
 func (x *Run) EndExpired() {
 	for range x.Limits.Work {

@@ -17,6 +17,14 @@ const WholeTableValidatesAfterEmergency Rule = 5
 
 // Version 5: settlement.
 
+// CloseOutIsAReview ends a defaulter's trades at the close-out's own place in the chain, before the settlement clock goes on, and
+// with them those that await approval. Before, they were only marked, and could raise claims until they got their endings.
+const CloseOutIsAReview Rule = 5
+
+// HeldLocksMayEnd has a transfer await its turn behind the end of a lock that a revocation or a close-out has held. Before, it
+// was refused for lack of the bonds that this would bring.
+const HeldLocksMayEnd Rule = 5
+
 // Version 5: locks and the register.
 
 // LocksTakeAllAccounts has a lock's buyer and its agent sign for all their accounts, since neither acts for any one of them.
