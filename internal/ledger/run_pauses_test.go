@@ -102,6 +102,25 @@ func TestAMemberThatRevokesAKeyInEveryBlockCannotKeepARunFromEnding(t *testing.T
 	}
 }
 
+// Member 2 has no room to wait, and each of its releases would take a bond that the run has decided to deliver (bug 1448).
+func TestReleasesWithoutRoomCannotKeepARunFromEnding(t *testing.T) {
+	const releases = 150
+	for version, mayEnd := range map[genesis.Version]bool{genesis.Version4: false, genesis.NewestVersion: true} {
+		s := &script{T: t, play: newPlay(foundDepository(t, nil, nil, func(file *genesis.File) { file.Version = version })), sent: map[string]sent{}}
+		s.play.Limits.Budget = math.MaxInt
+		s.block("1s", fmt.Sprintf("%smore ISSUE by=1 >3 bond=900\nall FOP 3>77 bond=5000 due=2s partial top\n"+
+			"%dx give# DELIVER_FREE 3>2 bond=1 wait\n%[2]dx take# RECEIVE_FREE 3>2 bond=1 wait hold", circles, releases))
+		s.pauseAfter(0)
+		s.play.Limits.Window, s.play.Limits.Aside, s.play.Limits.Open, s.play.Limits.SpareOpen = 1<<15, 0, 0, 0
+		for i := 0; i < releases && s.countSettled("there", "back") < 40; i++ {
+			s.block("3s", fmt.Sprintf("go%d RELEASE by=2 target=take#%[1]d", i))
+		}
+		if hasEnded := s.countSettled("there", "back") == 40; hasEnded != mayEnd {
+			t.Errorf("in protocol version %d, the others' circles have settled: %v", version, hasEnded)
+		}
+	}
+}
+
 // The moment in hand ends by its old rules, and the next has a run. Only that gives the group all its cover (bug 717).
 func TestAnUpgradeAtAnyPointOfABacklogSettlesItsCircles(t *testing.T) {
 	for steps := 0; ; steps++ {

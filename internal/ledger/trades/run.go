@@ -6,6 +6,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledger/btree"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/netting"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/rule"
 )
 
 // Each cycle nets the trades that are due in one run. It lists them, copies what package netting needs to know of them, has
@@ -186,9 +187,10 @@ func (n *nettingRun) endSeeking() {
 	}
 }
 
-// Two things don't wait for the clock, and so can stop a trade that a run has decided on: a revocation, and a request that
+// Two things don't wait for the clock, and so can stop a trade that a run has decided on: a revocation, and a hold that
 // finds no room to wait. The rest of the set is then discarded, and the run begins again, so that no trade is refused for it.
-// A member could keep the clock from ever getting on that way, so after mostStrikes its trades are left out.
+// A member could keep the clock from ever getting on that way, so after mostStrikes its trades are left out. Neither
+// moves anything, so it can then stop no more of the run.
 const mostStrikes = 3
 
 // A suspicion counts the discarded runs in which a member has done one of those things, and says whether it has in this one.
@@ -213,7 +215,7 @@ func (n *nettingRun) isStruckOut(member uint32) bool {
 func (x *Run) discardRun(n *nettingRun) {
 	next, isExplained := &nettingRun{isRepeated: true}, !n.isRepeated
 	for member, s := range n.suspects.All() {
-		if s.isActive {
+		if s.isActive && (s.strikes < mostStrikes || !rule.OnlyAHoldOvertakes.HoldsIn(x.Protocol)) {
 			s, isExplained = suspicion{strikes: s.strikes + 1}, true
 		}
 		next.suspects.Put(member, s)

@@ -7,6 +7,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/hashtable"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/rule"
 )
 
 // Most instructions can overtake a clock that is behind, since they need only balances. One that makes a link can't: whether
@@ -120,11 +121,13 @@ func (x *Run) Request(p *state.Prepared, body []byte) instruction.Outcome {
 		lot = x.Terms.Of(x.Assets.Index(target.bond)).Lot
 	}
 	if x.isAhead() && x.requestMustWait(p, target) {
-		// Without room it overtakes the clock, since a hold must never be refused.
 		if t := new(tradeOfRequest(&p.Instruction, body, x.Members)); x.hasRoomAside(t) || x.findRoom(t) {
 			return x.awaitTurn(p, t, lot)
 		}
-		sender, _ := x.Members.Index(p.By)
+		if p.Kind != instruction.Hold && rule.OnlyAHoldOvertakes.HoldsIn(x.Protocol) {
+			return instruction.TooManyOpen
+		}
+		sender, _ := x.Members.Index(p.By) // It overtakes the clock, since a hold must never be refused.
 		x.register.run.suspect(sender)
 	}
 	return x.request(p, body, lot)

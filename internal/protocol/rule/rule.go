@@ -25,6 +25,10 @@ const CloseOutIsAReview Rule = 5
 // was refused for lack of the bonds that this would bring.
 const HeldLocksMayEnd Rule = 5
 
+// OnlyAHoldOvertakes refuses any other request that finds no room to await its turn. Before, each was carried out at once, and
+// releases could have a run begin again for ever.
+const OnlyAHoldOvertakes Rule = 5
+
 // Version 5: locks and the register.
 
 // LocksTakeAllAccounts has a lock's buyer and its agent sign for all their accounts, since neither acts for any one of them.
