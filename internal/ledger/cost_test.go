@@ -280,3 +280,28 @@ func TestNoInstructionScansTheState(t *testing.T) {
 		}
 	}
 }
+
+// A day's books read every member's, so each must cost the same however many others there are.
+func TestOneMembersBooksCostNoMoreAmongManyMembers(t *testing.T) {
+	bytesAmong := func(members int) uint64 {
+		s := newScript(t, math.MaxInt)
+		var admissions strings.Builder
+		for id := range members {
+			fmt.Fprintf(&admissions, "m%d ADMIT by=1 subject=%[1]d key=m\n", 100+id)
+		}
+		s.block("1s", admissions.String())
+		snapshot := s.play.Snapshot()
+		defer snapshot.Release()
+		s.block("2s", "later PAY 0>2 EUR=1")
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		for range 100 {
+			snapshot.AppendBooks(nil, 0)
+		}
+		runtime.ReadMemStats(&after)
+		return after.TotalAlloc - before.TotalAlloc
+	}
+	if few, many := bytesAmong(smallState), bytesAmong(largeState); many > 2*few {
+		t.Errorf("they take %d bytes, and %d among a hundred times as many members", few, many)
+	}
+}

@@ -50,7 +50,11 @@ func TestATradeThatAHolidayHasSparedGetsItsLastCallInAStall(t *testing.T) {
 }
 
 func newScript(t *testing.T, budget int) *script {
-	s := &script{T: t, play: newPlay(foundDepository(t, nil, nil, func(*genesis.File) {})), sent: map[string]sent{}}
+	return newScriptIn(t, genesis.NewestVersion, budget)
+}
+
+func newScriptIn(t *testing.T, version genesis.Version, budget int) *script {
+	s := &script{T: t, play: newPlay(foundDepository(t, nil, nil, func(file *genesis.File) { file.Version = version })), sent: map[string]sent{}}
 	s.play.Limits.Budget = budget
 	return s
 }

@@ -9,6 +9,8 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
 )
 
 // drawBlocksOfTransfers returns a small night behind which the clock stays, and then blocks of transfers that often need its proceeds.
@@ -88,6 +90,16 @@ func addLaterDebts(random *rand.Rand, blocks []string) {
 	blocks[2] += fmt.Sprintf("hopeful DVP %s>%s bond=%d EUR=%d\n", buyer, account(), 90+random.IntN(100), 1+random.IntN(150_000))
 }
 
+// addRivals adds transfers that need each other's proceeds, or the same ones.
+func addRivals(random *rand.Rand, blocks []string) {
+	account := func() string { return []string{"0", "1", "2", "77"}[random.IntN(4)] }
+	for i := range 8 {
+		route, bonds := account()+">"+account(), 30+random.IntN(130)
+		blocks[2+random.IntN(3)] += fmt.Sprintf([]string{"rival%d FOP %s bond=%d\n", "rival%d DVP %s bond=%d EUR=%[3]d00\n",
+			"side%d RECEIVE_FREE %s bond=%d\nrival%[1]d DELIVER_FREE %s bond=%d\n"}[random.IntN(3)], i, route, bonds)
+	}
+}
+
 // putOff makes the blocks' times so many seconds later, and has MIDNIGHT stand for the first day's end.
 func putOff(blocks []string, seconds int) {
 	times := regexp.MustCompile(`=[0-9]+m?s\b`)
@@ -98,7 +110,7 @@ func putOff(blocks []string, seconds int) {
 }
 
 var (
-	transferSeeds     = flag.Uint64("transfer-seeds", 700, "how many small nights to draw transfers for")
+	transferSeeds     = flag.Uint64("transfer-seeds", 900, "how many small nights to draw transfers for")
 	firstTransferSeed = flag.Uint64("first-transfer-seed", 0, "the seed of the first")
 )
 
@@ -113,6 +125,9 @@ func TestATransferThatGoesOnBeforeItsTurnChangesNoEnding(t *testing.T) {
 		blocks, late := drawBlocksOfTransfers(random, hasPayouts), 0
 		if seed >= 400 {
 			addLaterDebts(random, blocks)
+		}
+		if seed >= 700 {
+			addRivals(random, blocks)
 		}
 		if hasPayouts { // A day ends as the night falls due, or just after.
 			late = 6 + int(seed%3)
@@ -152,4 +167,37 @@ func TestOneMembersWaitingTransfersKeepNoStrangersWaiting(t *testing.T) {
 	if s.block("4s", ""); s.play.fates["needs"] != "settled at 3s; " || s.play.fates["crowd#0"] != "" {
 		t.Errorf("the stranger's transfer is %q, and the first of the others %q", s.play.fates["needs"], s.play.fates["crowd#0"])
 	}
+}
+
+// The only due trade on their positions is "brings". Member 3's trades keep the clock behind, and touch nobody else.
+func TestWaitingTransfersEndOnceNoDueTradeIsLeftOnTheirPositions(t *testing.T) {
+	for _, name := range transfersThatStillWait(t, genesis.NewestVersion) {
+		t.Errorf("%s: still waits for the clock", name)
+	}
+	if waiting := transfersThatStillWait(t, genesis.Version4); len(waiting) != 3 {
+		t.Errorf("in protocol version 4, only %q wait", waiting)
+	}
+}
+
+func transfersThatStillWait(t *testing.T, version genesis.Version) (names []string) {
+	for _, c := range []struct{ name, transfers string }{
+		{"rivals", "first FOP 0>77 bond=120\nsecond FOP 0>2 bond=120"},
+		{"a chain", "first FOP 0>2 bond=120\nsecond FOP 2>77 bond=200"},
+		{"matched", "side RECEIVE_FREE 0>2 bond=120\nfirst DELIVER_FREE 0>2 bond=120\nlater PAY 2>77 EUR=1 due=1h\nunrelated PAY 2>77 EUR=1 wait after=later"},
+	} {
+		s := newScriptIn(t, version, 100_000)
+		s.play.Limits.SpareOpen = 0 // So a side takes its member's share, as after a large night of that member's.
+		s.block("1s", "300x own# PAY 3>3 EUR=10_00 due=2s\nbrings FOP 1>0 bond=50 due=2s")
+		s.play.apply(Block{Time: parseTime("2s")})
+		s.block("3s", c.transfers)
+		for range 3 {
+			s.block("3s", "")
+		}
+		if fates := s.play.fates; !strings.HasPrefix(fates["brings"], "settled") || s.play.last.Clock != parseTime("2s") {
+			t.Fatalf("%s: the trade is %q, and the clock at %d", c.name, fates["brings"], s.play.last.Clock)
+		} else if !strings.HasPrefix(fates["first"], "settled") {
+			names = append(names, c.name)
+		}
+	}
+	return names
 }

@@ -1,12 +1,14 @@
 package ledger
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
@@ -55,29 +57,40 @@ func TestABreachedFifthHasNewKeysWithinThirtySeconds(t *testing.T) {
 	}
 }
 
-// The only due trade on their positions is "brings". Member 3's trades keep the clock behind, and touch nobody else.
-func TestWaitingTransfersEndOnceNoDueTradeIsLeftOnTheirPositions(t *testing.T) {
-	if openbug.Fails(t, 1406, `(?s)rivals: still wait.*a chain: still wait.*matched: still wait`) {
+func TestCouponsCannotTakeAMemberPastItsQuotaOfPositions(t *testing.T) {
+	if openbug.Fails(t, 1453, "over its quota") {
 		return
 	}
-	for _, c := range []struct{ name, transfers string }{
-		{"rivals", "first FOP 0>77 bond=120\nsecond FOP 0>2 bond=120"},
-		{"a chain", "first FOP 0>2 bond=120\nsecond FOP 2>77 bond=200"},
-		{"matched", "side RECEIVE_FREE 0>2 bond=120\nfirst DELIVER_FREE 0>2 bond=120\nlater PAY 2>77 EUR=1 due=1h\nunrelated PAY 2>77 EUR=1 wait after=later"},
-	} {
-		s := newScript(t, 100_000)
-		s.play.Limits.SpareOpen = 0 // So a side takes its member's share, as after a large night of that member's.
-		s.block("1s", "300x own# PAY 3>3 EUR=10_00 due=2s\nbrings FOP 1>0 bond=50 due=2s")
-		s.play.apply(Block{Time: parseTime("2s")})
-		s.block("3s", c.transfers)
-		for range 3 {
-			s.block("3s", "")
-		}
-		if fates := s.play.fates; !strings.HasPrefix(fates["brings"], "settled") || s.play.last.Clock != parseTime("2s") {
-			t.Fatalf("%s: the trade is %q, and the clock at %d", c.name, fates["brings"], s.play.last.Clock)
-		} else if !strings.HasPrefix(fates["first"], "settled") {
-			s.play.catchUp()
-			t.Errorf("%s: still waits for the clock, and then ends as %q", c.name, s.play.fates["first"])
-		}
+	s := newScript(t, math.MaxInt)
+	s.play.Limits.Positions, s.play.Limits.Unsolicited = 8, 4
+	s.block("0s", "agent APPOINT by=0 subject=1 office=cash-agent")
+	for i, currency := range []string{"USD", "GBP", "JPY", "CHF", "SEK", "NOK", "DKK", "PLN", "CZK", "CAD"} {
+		s.block(fmt.Sprint(1+i, "s"), fmt.Sprintf("fund%d FUND by=1 >1 %s=500\ncoupon%[1]d COUPON 1> bond=1 %s=1", i, currency))
+	}
+	if _, held := s.play.Positions(0); len(held) > s.play.Limits.Positions {
+		t.Errorf("a holder has %d positions, which is over its quota", len(held))
+	}
+}
+
+func TestASuspendedMembersTransferIsTurnedAwayAtTheDoor(t *testing.T) {
+	if openbug.Fails(t, 1453, "is admitted") {
+		return
+	}
+	s := newScript(t, math.MaxInt)
+	s.block("1s", "suspend SUSPEND by=1 subject=2")
+	transfer := must.Get(instruction.DecodeBody(s.parseInstruction(strings.Fields("vain PAY 2>0 EUR=1"), parseTime("2s"))))
+	if s.play.Membership().CheckParties(&transfer) == nil {
+		t.Error("it is admitted, and every archive will keep its refusal")
+	}
+}
+
+func TestATradeMayComeAfterOneThatSettledLongAgo(t *testing.T) {
+	if openbug.Fails(t, 1454, "the linked instruction is not open") {
+		return
+	}
+	s := newScript(t, math.MaxInt)
+	s.block("1s", "first PAY 0>2 EUR=1")
+	if s.block("20s", "second PAY 0>2 EUR=1 after=first"); !strings.HasPrefix(s.play.fates["second"], "settled") {
+		t.Errorf("it has had %q", s.play.fates["second"])
 	}
 }

@@ -106,8 +106,7 @@ func TestAMemberThatRevokesAKeyInEveryBlockCannotKeepARunFromEnding(t *testing.T
 func TestReleasesWithoutRoomCannotKeepARunFromEnding(t *testing.T) {
 	const releases = 150
 	for version, mayEnd := range map[genesis.Version]bool{genesis.Version4: false, genesis.NewestVersion: true} {
-		s := &script{T: t, play: newPlay(foundDepository(t, nil, nil, func(file *genesis.File) { file.Version = version })), sent: map[string]sent{}}
-		s.play.Limits.Budget = math.MaxInt
+		s := newScriptIn(t, version, math.MaxInt)
 		s.block("1s", fmt.Sprintf("%smore ISSUE by=1 >3 bond=900\nall FOP 3>77 bond=5000 due=2s partial top\n"+
 			"%dx give# DELIVER_FREE 3>2 bond=1 wait\n%[2]dx take# RECEIVE_FREE 3>2 bond=1 wait hold", circles, releases))
 		s.pauseAfter(0)

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+
+	versionrule "github.com/tidewater-clearing/tidewater/internal/protocol/rule"
 )
 
 // These are the rules of docs/specification/supervision.md.
@@ -104,6 +106,9 @@ func (f *feeds) checkFreezes(t *Tally) {
 		for _, side := range []string{"from", "to"} {
 			accounts = append(accounts, o.text(side+"_member")+"/"+o.text(side+"_cash_account"))
 		}
+		if source, _, isPledged := strings.Cut(o.account("from"), "~pledge~"); isPledged && (versionrule.FreezeCoversPledges.HoldsIn(f.version) || refusal == accountFrozen) {
+			accounts = append(accounts, source)
+		}
 		bond := when(!o.is("kind", "CLAIM", "COUPON", "REPAY"), o.text("isin"))
 		f.judge(t, o, refusal, func(is func(string, string) bool) string { return freezeOn(is, bond, accounts...) })
 	}
@@ -112,8 +117,15 @@ func (f *feeds) checkFreezes(t *Tally) {
 // hasAgreed reports whether a member has agreed to the trade of which this is a step.
 func (o outcome) hasAgreed(member string) bool {
 	isOfBoth := o.is("kind", "DVP", "CLAIM", "DELIVER", "RECEIVE", "DELIVER_FREE", "RECEIVE_FREE") && o.said() != "unmatched"
-	isTrade := isOfBoth || o.said() == "unmatched" || o.is("kind", "FOP", "PAY", "PLEDGE", "END_PLEDGE", "ASK_WITHDRAWAL")
+	isTrade := isOfBoth || o.said() == "unmatched" || o.is("kind", "FOP", "PAY", "PLEDGE", "END_PLEDGE", "ASK_WITHDRAWAL", "SWEEP")
 	return isTrade && !o.isUntried() && o.text("step") != "" && (o.is("sender", member) || isOfBoth && (o.is("from_member", member) || o.is("to_member", member)))
+}
+
+// isUnapproved reports whether this is the step of a trade or a withdrawal that a member has signed, and that awaits approval.
+func (o outcome) isUnapproved(member string) bool {
+	isOfBoth := o.is("kind", "DVP", "REDEEM", "WITHDRAW")
+	isOwn := o.is("kind", "FOP", "PAY", "DELIVER", "RECEIVE", "DELIVER_FREE", "RECEIVE_FREE", "PLEDGE", "END_PLEDGE", "ASK_WITHDRAWAL", "SWEEP")
+	return o.said() == "awaiting approval" && ((isOwn || isOfBoth) && o.is("sender", member) || isOfBoth && (o.is("from_member", member) || o.is("to_member", member)))
 }
 
 func (f *feeds) checkCloseOuts(t *Tally) {
@@ -140,7 +152,8 @@ func (f *feeds) checkClosedOut(t *Tally, order outcome, all []outcome) bool {
 	byTime, member := func(o outcome, at int64) int { return cmp.Compare(o.at(), at) }, order.text("subject")
 	first, _ := slices.BinarySearchFunc(all, order.at(), byTime)
 	later, _ := slices.BinarySearchFunc(all, order.at()+1, byTime)
-	hasAgreed := func(o outcome) bool { return o.hasAgreed(member) }
+	endsUnapproved := versionrule.CloseOutIsAReview.HoldsIn(f.version) || all[len(all)-1].said() == closedOut
+	hasAgreed := func(o outcome) bool { return o.hasAgreed(member) || endsUnapproved && o.isUnapproved(member) }
 	if first == 0 || !hasAgreed(all[first-1]) {
 		return slices.ContainsFunc(all[first:later], hasAgreed)
 	}

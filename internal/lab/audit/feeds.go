@@ -59,7 +59,7 @@ func (o outcome) time(name string) int64 {
 
 // isUntried reports whether an outcome comes before the rules of its kind.
 func (o outcome) isUntried() bool {
-	return slices.Contains([]string{"awaiting its turn", "awaiting approval", expired}, o.said())
+	return slices.Contains([]string{"awaiting its turn", "awaiting approval", "too many open instructions", expired}, o.said())
 }
 
 func (o outcome) String() string {
@@ -76,6 +76,8 @@ type turn struct {
 
 type feeds struct {
 	roles genesis.Roles
+	// version is the protocol's as the chain began. The feeds don't show an upgrade, so a later version's rules may hold too.
+	version uint32
 	// outcomes has each once, in order of time, and byName those of each instruction.
 	outcomes []outcome
 	byName   map[string][]outcome
@@ -86,7 +88,7 @@ type feeds struct {
 // CheckFeeds judges locks and defaults. The input has a JSON object for each member, with its whole feed as "outcomes". It
 // must have every supervisor, every issuer that repays, and every member that a lock or a default concerns.
 func CheckFeeds(file *genesis.File, input io.Reader) (*Findings, error) {
-	f := &feeds{roles: file.Roles, byName: map[string][]outcome{}, changes: map[fact][]turn{}}
+	f := &feeds{roles: file.Roles, version: file.Version.Number(), byName: map[string][]outcome{}, changes: map[fact][]turn{}}
 	if err := f.read(input); err != nil {
 		return nil, err
 	}

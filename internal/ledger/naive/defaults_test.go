@@ -50,6 +50,7 @@ func newDayOfDefaults(seed uint64, validators []genesis.Validator) *day {
 		drawn := d.next.Bodies
 		if d.next.Bodies = nil; i == 0 {
 			d.openSourcesAccounts()
+			d.add(instruction.Instruction{Kind: instruction.Object, By: agent}) // It is too rare among the others.
 		}
 		for _, body := range drawn {
 			if d.next.Bodies = append(d.next.Bodies, body); d.IntN(len(drawn)) == 0 {

@@ -111,6 +111,9 @@ func (n *Ledger) closeOut(member uint64) {
 // freezeOn returns the refusal that a freeze gives a transfer, or 0.
 func (n *Ledger) freezeOn(in instruction.Instruction, cash cashAccounts) instruction.Outcome {
 	accounts := []instruction.Account{in.From, in.To}
+	if source, _ := in.From.Source(); in.Kind == instruction.EndPledge && rule.FreezeCoversPledges.HoldsIn(n.protocol) {
+		accounts = append(accounts, source)
+	}
 	if in.Amount > 0 {
 		accounts = append(accounts, cash[:]...)
 	}

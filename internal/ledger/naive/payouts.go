@@ -214,7 +214,7 @@ func (n *Ledger) reportPayout(p *payout, outcome instruction.Outcome, progress i
 		return
 	}
 	n.payouts = slices.DeleteFunc(slices.Clone(n.payouts), func(other *payout) bool { return other == p })
-	if n.giveNotice(p.Instruction, outcome == instruction.Settled); !n.isFrozen(p.ISIN) {
+	if n.giveNotice(p.Instruction, outcome == instruction.Settled); !n.isFrozen(p.ISIN) && (p.Kind == instruction.Repay || !rule.OnlyARepaymentThaws.HoldsIn(n.protocol)) {
 		n.lift(obstacle{refusal: instruction.BeingRepaid, bond: p.ISIN})
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/netting"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/rule"
 )
 
 // This file is a cycle's run. It shares package netting with the real ledger, and takes nothing on trust but the choice of trades.
@@ -79,17 +80,21 @@ func (n *Ledger) tradesOfRun(isRegular bool) (trades []*trade, isPartial bool) {
 	if isRegular {
 		room += size / 8
 	}
-	if news > 4*size || older <= room {
+	parked := n.where(func(t *trade) bool {
+		return t.step == instruction.AwaitingLink && len(t.with) > 0 && !t.isQueued() && rule.SweepsCountLinkedTrades.HoldsIn(n.protocol)
+	})
+	withGroups := func(count int) int { return count + min(len(parked), 7*count) }
+	if news > 4*size || withGroups(older) <= room {
 		return slices.Concat(queued, due), false
 	}
-	if sweeps && len(queued) <= size {
-		n.nextSweep = n.now + int64(older/5)
+	if sweeps && withGroups(len(queued)) <= size {
+		n.nextSweep = n.now + int64(withGroups(older)/5)
 		return slices.Concat(queued, due), false
 	}
 	w := window{Ledger: n, isRegular: isRegular, size: max(size, news*4/3)}
 	if w.offer(slices.Concat(fresh, due)...); sweeps {
 		w.sweep(queued)
-		n.nextSweep = n.now + int64(len(w.candidates)-news)/5
+		n.nextSweep = n.now + int64(withGroups(len(w.candidates)-news))/5
 	} else {
 		w.search(queued)
 	}

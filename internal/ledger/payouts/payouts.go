@@ -10,6 +10,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/btree"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/rule"
 )
 
 // A payout is a coupon or a repayment. It must pay every holder or none, and a bond may have more holders than one
@@ -332,7 +333,7 @@ func (x *Run) reportPayout(p *payout, outcome instruction.Outcome, progress inst
 	if outcome.Ended() {
 		x.ownPayouts().remove(p)
 		x.CreditWatcher.NoteEnding(p.Newest.Key, outcome == instruction.Settled)
-		if !x.IsFrozen(p.bond) {
+		if mayThaw := p.terms.Kind == instruction.Repay || !rule.OnlyARepaymentThaws.HoldsIn(x.Protocol); mayThaw && !x.IsFrozen(p.bond) {
 			x.CreditWatcher.Lift(state.Freeze, x.Assets.Codes[p.bond])
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/rule"
 )
 
 // isFrozen reports whether an account's or a bond's figure is 1, as of now.
@@ -27,10 +28,24 @@ func (u *Update) FreezeOn(bond uint64, accounts ...Party) instruction.Outcome {
 // FreezeOnExchange is FreezeOn for both legs.
 func (u *Update) FreezeOnExchange(e *Exchange) instruction.Outcome {
 	bond, seller, buyer := e.Bond*min(e.Quantity, 1), e.Seller.Party(), e.Buyer.Party()
+	if e.Kind == instruction.EndPledge && u.Members.HasEverFrozen && rule.FreezeCoversPledges.HoldsIn(u.Protocol) {
+		if refusal := u.FreezeOn(0, u.sourceOf(seller), u.sourceOf(buyer)); refusal != Unrefused {
+			return refusal
+		}
+	}
 	if e.Amount == 0 {
 		return u.FreezeOn(bond, seller, buyer)
 	}
 	return u.FreezeOn(bond, seller, buyer, e.SellersCash.For(seller), e.BuyersCash.For(buyer))
+}
+
+// sourceOf returns the account whose pledged assets another holds, or else that other.
+func (u *Update) sourceOf(p Party) Party {
+	accounts := &u.Books[p.Member].Accounts
+	if source, isSetAside := (instruction.Account{ID: accounts.ID(p.Account)}).Source(); isSetAside {
+		p.Account, _ = accounts.Find(source.ID) // No account is ever closed.
+	}
+	return p
 }
 
 // Frozen returns what one of Oversight.Frozen is of: an account, or else a bond's index.

@@ -2,7 +2,7 @@ package state
 
 // An Interval sums up what instructions have changed between the clock's time and the present.
 type Interval struct {
-	// ended has how far the debts of each position have fallen. changed has the settings of accounts and members that were set.
+	// ended has how far the debts of each position have fallen, and the counts of room. changed has the settings of accounts and members that were set.
 	ended   map[Figure]uint64
 	changed map[Figure]bool
 	// taken has each position's debits, once someone has asked.
@@ -18,7 +18,7 @@ func (u *Update) Interval() *Interval {
 			continue
 		}
 		switch f := Figure(e.Subject); f &^ (unsolicitedFigure - 1) {
-		case OwedFigure:
+		case OwedFigure, ShareFigure, UnagreedFigure:
 			if e.Value < 0 {
 				v.ended[f] = min(v.ended[f]+uint64(-e.Value), MaxPosition)
 			}
@@ -33,6 +33,9 @@ func (u *Update) Interval() *Interval {
 
 // Ended returns the most that a position may have owed at any point, beyond what it owes now.
 func (v *Interval) Ended(at Place) uint64 { return v.ended[OwedFigure|at.Figure()] }
+
+// Fallen is Ended for a count of room.
+func (v *Interval) Fallen(f Figure) int { return int(v.ended[f]) }
 
 // Taken returns the most that a position may have held at any point, beyond what it holds now.
 func (v *Interval) Taken(at Place) uint64 {

@@ -129,7 +129,7 @@ func (d *debts) count(t *trade, change int) {
 				}
 			}
 		}
-		if !t.kind.OneSided() || t.extras.turn.matches {
+		if t.isPending() {
 			d.countPending(t, change)
 		}
 	case t.kind == instruction.Sweep:
@@ -144,6 +144,9 @@ func (d *debts) count(t *trade, change int) {
 		d.risksOf(t.seller.Member).sales += change
 	}
 }
+
+// isPending reports whether an instruction that awaits its turn may move anything then.
+func (t *trade) isPending() bool { return !t.kind.OneSided() || t.extras.turn.matches }
 
 func (d *debts) countPending(t *trade, change int) {
 	for leg := range t.moving {

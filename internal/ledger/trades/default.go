@@ -52,6 +52,7 @@ func (x *Run) closeOutNext(member uint32, first uint64) (next uint64) {
 		}
 		return t.number + 1
 	}
+	x.register.forgetEnded(member)
 	return 0
 }
 

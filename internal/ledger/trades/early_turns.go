@@ -5,6 +5,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/rule"
 )
 
 // A transfer that awaits its turn needn't wait for the whole backlog. Say that it sells what a funded trade brings, which the
@@ -23,12 +24,27 @@ func (x *Run) LetTransfersOn(h Hazards) {
 		return
 	}
 	interval, h := x.Interval(), x.duringReview(h)
-	for _, number := range x.oldestTransfers() {
+	numbers, behind := x.oldestTransfers(), new(sums)
+	for t := range x.register.each(numbers) {
+		x.countBehind(behind, t, 1)
+	}
+	for _, number := range numbers {
 		waiting := x.register.trade(number)
-		if t, isTransfer := x.transferOf(waiting); isTransfer && x.isUncontested(&t, interval, h) {
+		x.countBehind(behind, waiting, -1)
+		if t, isTransfer := x.transferOf(waiting, interval); isTransfer && x.isUncontested(&t, interval, h, behind) {
 			x.Now, x.Belated = waiting.deferredTo, true
 			x.takeTurn(waiting)
 			x.Now, x.Belated = x.Time, false
+		}
+	}
+}
+
+// countBehind sums up what the transfers behind the one in hand may take. That one needn't leave them anything: what it moves
+// doesn't go on the agenda, so they find it done at their turns.
+func (x *Run) countBehind(behind *sums, waiting *trade, change int) {
+	if rule.EarlyTurnsGoInOrder.HoldsIn(x.Protocol) && waiting.isPending() {
+		for leg := range waiting.moving {
+			behind.add(x.queues.debts.wordOf(leg.from), leg.quantity, change)
 		}
 	}
 }
@@ -71,7 +87,7 @@ func (t *trade) transferKey() [2]uint64 {
 }
 
 // transferOf returns the trade that a waiting instruction will make, if that is sure to end at its turn, and nothing names it.
-func (x *Run) transferOf(waiting *trade) (t trade, isTransfer bool) {
+func (x *Run) transferOf(waiting *trade, interval *state.Interval) (t trade, isTransfer bool) {
 	var in instruction.Instruction
 	_ = in.ParseBody(waiting.sides[0].Body) // It has parsed before.
 	x.Now = waiting.deferredTo
@@ -82,7 +98,7 @@ func (x *Run) transferOf(waiting *trade) (t trade, isTransfer bool) {
 	if t.kind.OneSided() {
 		other := x.matchFor(&in, waiting)
 		if other == nil || x.queues.awaited.counts.Get(t.termsWord()) > 1 || !x.isLive(other) || other.since > x.Now || other.hasLinks() || other.followed ||
-			x.IsNamed(other.sides[0].Newest.Key) || other.whole != t.whole || x.mayFreeRoom(other, waiting) {
+			x.IsNamed(other.sides[0].Newest.Key) || other.whole != t.whole || x.mayFreeRoom(other, waiting, interval) {
 			return t, false
 		}
 		t = joined(waiting, other)
@@ -93,17 +109,22 @@ func (x *Run) transferOf(waiting *trade) (t trade, isTransfer bool) {
 
 // mayFreeRoom reports whether another waiting instruction may need the share that a side leaves as it matches a waiting one. The
 // clock would see that too late.
-func (x *Run) mayFreeRoom(side, waiting *trade) bool {
+func (x *Run) mayFreeRoom(side, waiting *trade, interval *state.Interval) bool {
 	sender := side.sides[0].Sender
 	others := x.register.shareOf(sender).aside
 	if sender == waiting.sides[0].Sender {
 		others--
 	}
-	return !side.borrowed && others > 0
+	if side.borrowed || others == 0 {
+		return false
+	}
+	share := x.register.shareOf(sender).open + interval.Fallen(state.ShareFigure|state.Figure(sender))
+	unagreed := x.queues.unagreed.Get(side.pair()) + interval.Fallen(state.UnagreedFigure|state.Figure(side.pair()))
+	return share+others >= x.Limits.Open || unagreed+others >= x.Limits.Unagreed || !rule.EarlyTurnsGoInOrder.HoldsIn(x.Protocol)
 }
 
 // isUncontested reports whether a waiting transfer is sure to be short, or else all of its positions are clear.
-func (x *Run) isUncontested(t *trade, interval *state.Interval, h Hazards) bool {
+func (x *Run) isUncontested(t *trade, interval *state.Interval, h Hazards, behind *sums) bool {
 	if x.mayBeRepaid(t) || interval.HasChanged(t.seller) || interval.HasChanged(t.buyer) {
 		return false
 	}
@@ -111,7 +132,7 @@ func (x *Run) isUncontested(t *trade, interval *state.Interval, h Hazards) bool 
 		if !t.partial && x.staysShort(leg, leg.from.Asset == t.cash, interval) {
 			return true
 		}
-		if !x.isClear(leg.from, leg.from.Asset == t.cash, interval, h) {
+		if !x.isClear(leg.from, leg.from.Asset == t.cash, interval, h, behind) {
 			return false
 		}
 	}
@@ -119,7 +140,7 @@ func (x *Run) isUncontested(t *trade, interval *state.Interval, h Hazards) bool 
 		return false
 	}
 	for leg := range t.moving {
-		if !x.isClear(leg.to, leg.to.Asset == t.cash, interval, h) {
+		if !x.isClear(leg.to, leg.to.Asset == t.cash, interval, h, behind) {
 			return false
 		}
 	}
@@ -132,13 +153,13 @@ func (x *Run) staysShort(leg movement, isCash bool, interval *state.Interval) bo
 	return most < leg.quantity && interval.Taken(x.PlaceOf(leg.from)) < leg.quantity-most && !interval.HasChanged(leg.from.Party)
 }
 
-// isClear reports whether a position has held enough for every debit ever since the clock's time, the waiting transfers' included.
+// isClear reports whether a position has held enough for every debit ever since the clock's time, those that wait included, but for those behind.
 // Trades that await a later date count only beside a due one, since they decide whether that is funded.
-func (x *Run) isClear(key state.PositionKey, isCash bool, interval *state.Interval, h Hazards) bool {
+func (x *Run) isClear(key state.PositionKey, isCash bool, interval *state.Interval, h Hazards, behind *sums) bool {
 	d := &x.queues.debts
 	at, word, risks, reach := x.PlaceOf(key), d.wordOf(key), d.risksOf(key.Member), x.reachOn(key, isCash)
 	pending, ended := capped(d.pending.Get(word)), interval.Ended(at)
-	debits := state.Supply{Low: x.withTolerance(reach.byOthers, risks.purchases, key.Asset)}.Plus(ended).Plus(pending)
+	debits := state.Supply{Low: x.withTolerance(reach.byOthers, risks.purchases, key.Asset)}.Plus(ended).Plus(capped(d.pending.Get(word).Following(behind.Get(word), state.Supply{})))
 	hasOnlyTransfers := reach.byTrades <= pending && reach.byOthers == 0 && ended == 0 && risks.turns == risks.transfers
 	if !hasOnlyTransfers || x.Calendar.DateAt(x.Clock) != x.Calendar.DateAt(x.Time) { // A new day may bring trades that were rolled.
 		if isCash && h.Record <= x.Time && risks.sales+risks.repos+risks.turns > risks.transfers { // A claim is owed long before it is due.

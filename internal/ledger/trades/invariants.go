@@ -29,7 +29,7 @@ func (x *Run) CheckInvariants() {
 	invariant.Check(haveSameKeys(&q.dated, &rebuilt.dated) && q.alarms.agreesWith(&rebuilt.alarms) && haveSameKeys(&q.fresh, &rebuilt.fresh) &&
 		haveSameKeys(&q.short, &rebuilt.short) && haveSameKeys(&q.otherLegs, &rebuilt.otherLegs) && haveSameKeys(&q.links.keys, &rebuilt.links.keys) &&
 		haveSameKeys(&q.transfers, &rebuilt.transfers) && haveSameKeys(&q.owing, &rebuilt.owing) && haveSameKeys(&q.heirs, &rebuilt.heirs) && haveSameKeys(&q.obstructed, &rebuilt.obstructed) &&
-		q.awaited.counts.Len() == rebuilt.awaited.counts.Len() && haveSameKeys(&q.untried, &rebuilt.untried) && q.urgent == rebuilt.urgent && q.days.Len() == rebuilt.days.Len() && q.unagreed.Len() == rebuilt.unagreed.Len(),
+		q.awaited.counts.Len() == rebuilt.awaited.counts.Len() && haveSameKeys(&q.untried, &rebuilt.untried) && q.urgent == rebuilt.urgent && q.parked == rebuilt.parked && q.days.Len() == rebuilt.days.Len() && q.unagreed.Len() == rebuilt.unagreed.Len(),
 		"the queues differ from those that the open trades make")
 	for t := range x.register.from(0) {
 		invariant.Check(q.unagreed.Get(t.pair()) == rebuilt.unagreed.Get(t.pair()), "the unagreed trades beside trade %d are miscounted", t.number)

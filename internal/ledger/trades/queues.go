@@ -60,6 +60,8 @@ type Queues struct {
 	claims claimCounts
 	// obstructed has the trades that have met an obstacle.
 	obstructed btree.Set[obstructedKey]
+	// parked counts the trades of linked groups that await a link, and are not queued.
+	parked int
 }
 
 // pair packs the sender of a trade's first instruction, and the other member that it names. Trades in spare room are
@@ -280,6 +282,9 @@ func (q *Queues) count(t *trade, queued shortKey, change int) {
 		q.untried.Add([1]uint64{t.number})
 	case t.isUntried():
 		q.untried.Remove([1]uint64{t.number})
+	}
+	if t != nil && t.step == instruction.AwaitingLink && t.isGrouped() && queued == (shortKey{}) {
+		q.parked += change
 	}
 	if queued != (shortKey{}) && t.urgency() > instruction.Normal {
 		q.urgent += change

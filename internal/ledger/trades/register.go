@@ -72,6 +72,8 @@ type share struct {
 	// last revocation has yet to be applied to the member's trades from that number on.
 	revocations uint32
 	revoking    uint64
+	// revokesAgain says that it came too late for those before, so the pass must then begin again.
+	revokesAgain bool
 }
 
 func NewRegister() *Register { return &Register{byRef: newRefIndex(0)} }

@@ -18,7 +18,7 @@ import (
 // enters or ends.
 //
 // So the indexes byRef and byMember only suggest trades' numbers, and each version of the register checks the numbers
-// against its own trades. A number is never taken out of an index. All versions can thus share an index, ending a trade
+// against its own trades. A number is never taken out of a shared index. All versions can thus share an index, ending a trade
 // costs nothing, and undoing a block leaves the index true. Once byRef is full, or far too large, the newest version of
 // the register builds both indexes afresh. That takes one pass over its trades, and is not needed again until about as
 // many trades have come or gone.
@@ -145,6 +145,13 @@ func (r *Register) indexMembers(t *trade) {
 		}
 		r.byMember[member] = append(r.byMember[member], t.number)
 		prefetch.Soon(r.byMember[member])
+	}
+}
+
+// forgetEnded takes the trades that have ended out of this version's list of a member's. Otherwise each further close-out would pass them.
+func (r *Register) forgetEnded(member uint32) {
+	if int(member) < len(r.byMember) {
+		r.byMember[member] = slices.DeleteFunc(slices.Clone(r.byMember[member]), func(number uint64) bool { return r.record(number) == nil })
 	}
 }
 

@@ -206,6 +206,10 @@ func (x *Run) passOnRevocation(member uint32) bool {
 		}
 		return true
 	}
+	if share := &r.shares[member]; share.revokesAgain {
+		share.revoking, share.revokesAgain = 1, false
+		return x.passOnRevocation(member)
+	}
 	r.shares[member].revoking = 0
 	return false
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/rule"
 )
 
 // A member's revocations are numbered, and each trade notes the last that it has allowed for. While that is the member's
@@ -22,7 +23,11 @@ func (x *Run) DisownSignedWith(id, version uint64) {
 	member, _ := x.Members.Index(id)
 	share := x.register.ownShare(member)
 	share.revocations++
-	share.revoking = 1
+	if share.revoking > 1 && rule.RevocationsFinishTheirPass.HoldsIn(x.Protocol) {
+		share.revokesAgain = true
+	} else {
+		share.revoking = 1
+	}
 	x.register.run.suspect(member)
 	x.register.revokedKeys.Put([2]uint64{uint64(member), version}, share.revocations)
 }

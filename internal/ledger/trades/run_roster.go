@@ -4,8 +4,10 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/btree"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/rule"
 )
 
 // A run takes every trade that is queued or has fallen due. But two million that stay short can't be netted again every two
@@ -58,10 +60,10 @@ func (x *Run) chooseTrades(n *nettingRun) bool {
 		room += size / 8
 	}
 	switch {
-	case fresh > mostWindows*size || older <= room:
+	case fresh > mostWindows*size || x.withTheirGroups(older) <= room:
 		n.stage = listingQueued
-	case sweeps && x.queues.short.Len() <= size:
-		n.stage, r.nextSweep = listingQueued, x.Now+int64(older/sweptPerMillisecond)
+	case sweeps && x.withTheirGroups(x.queues.short.Len()) <= size:
+		n.stage, r.nextSweep = listingQueued, x.Now+int64(x.withTheirGroups(older)/sweptPerMillisecond)
 	case x.Budget.Fits((fresh + 2*room) * (state.ListWork + state.SeekWork)):
 		n.stage, n.roster.isPartial = copying, true
 		x.listAll(&n.roster, x.searchFrom(fresh, sweeps))
@@ -69,6 +71,14 @@ func (x *Run) chooseTrades(n *nettingRun) bool {
 		return false
 	}
 	return true
+}
+
+// withTheirGroups returns the most trades that a run may net for so many queued ones, since only one trade of a linked group is queued.
+func (x *Run) withTheirGroups(queued int) int {
+	if !rule.SweepsCountLinkedTrades.HoldsIn(x.Protocol) {
+		return queued
+	}
+	return min(queued+x.queues.parked, queued*instruction.MaxGroup)
 }
 
 // dueFrom yields the keys of the trades that await a time which has come, from one on.
@@ -102,7 +112,7 @@ func (x *Run) searchFrom(fresh int, sweeps bool) []*trade {
 	}
 	if sweeps {
 		w.sweep()
-		x.register.nextSweep = x.Now + int64((len(w.trades)-fresh)/sweptPerMillisecond)
+		x.register.nextSweep = x.Now + int64(x.withTheirGroups(len(w.trades)-fresh)/sweptPerMillisecond)
 	} else {
 		w.search()
 	}

@@ -29,6 +29,22 @@ const HeldLocksMayEnd Rule = 5
 // releases could have a run begin again for ever.
 const OnlyAHoldOvertakes Rule = 5
 
+// RevocationsFinishTheirPass lets the pass through a member's trades go on when it revokes another key, and then go round once more.
+// Before, each revocation began it afresh, and so could put off the newer trades' outcomes for ever.
+const RevocationsFinishTheirPass Rule = 5
+
+// FreezeCoversPledges keeps a taker from what a frozen account has pledged.
+const FreezeCoversPledges Rule = 5
+
+// OnlyARepaymentThaws wakes a frozen bond's trades when a repayment ends. Before, a coupon did too, which its issuer can send at will.
+const OnlyARepaymentThaws Rule = 5
+
+// SweepsCountLinkedTrades spaces the netting of old short trades by all that a linked group has. Before, a group counted as one.
+const SweepsCountLinkedTrades Rule = 5
+
+// EarlyTurnsGoInOrder lets a waiting transfer go on whatever those behind it need. Before, they could hold it until the night's end.
+const EarlyTurnsGoInOrder Rule = 5
+
 // Version 5: locks and the register.
 
 // LocksTakeAllAccounts has a lock's buyer and its agent sign for all their accounts, since neither acts for any one of them.
