@@ -18,7 +18,12 @@
 
 **Cause.** A backlog now begins with a part of a block's budget, which keeps transfers on time. So judging a night takes longer. [Bug 1087](bug-1087-a-funded-trade-waited-for-a-nights-judging.md) lets each member's share of 16,384 trades overtake in the night's first block, which among eleven is 1,489. The rest wait for the judging.
 
-**Not mended.** A share could overtake in each block of the judging, and not only in the first. That changes outcomes' order, and came too late to be checked.
+**Open.** We worked through letting a share overtake in each block of the judging, and did not build it, for two reasons.
+
+- After the first block, an overtaking trade's credit would go behind later instructions on the agenda, so the night's run would miss it. Kept off the agenda, it would change which of the other trades are judged funded.
+- It would not meet the promise. Equal shares of 1,489 take six blocks for 8,000 trades, and the promise allows two. Serving small members first would pass the test, but hostile members can be small too.
+
+A cure must judge a trade only as its round comes, against the positions as they stood at the due time. That needs those positions in the checkpoint.
 
 The second row is the price of netting all due trades at once: see [hostile-nights.md](../hostile-nights.md) and [bug 287](bug-287-netting-waits-for-a-hostile-night.md).
 

@@ -1,6 +1,6 @@
 # Bug 1406: waiting transfers hold each other up until the night ends
 
-**Open.** In [the black start](bug-1405-a-black-start-is-slow.md), 208 of a million ordinary rows awaited their turn, and 46 of those waited for the whole night: up to 88.5 s. Each needed what a night's trade or another waiting row brings, and the audit found no ending wrong. But for most, the last due trade on their bonds' positions had ended 14 to 37 s earlier.
+**How it showed.** In [the black start](bug-1405-a-black-start-is-slow.md), 208 of a million ordinary rows awaited their turn, and 46 of those waited for the whole night: up to 88.5 s. Each needed what a night's trade or another waiting row brings, and the audit found no ending wrong. But for most, the last due trade on their bonds' positions had ended 14 to 37 s earlier.
 
 | Rows | Why they still waited |
 |---|---|
@@ -11,8 +11,10 @@
 
 The roomy deployment's three late rows, of 10.7 to 23.8 s, look alike, and two of them ended with the night. By the workload, two are matched and sell from a position that a night's trade credits. The third sells on what a matched row brings from such a position. We lack that run's raw records, so they may be bug 666's.
 
-**Cause.** In `early_turns.go`, `isClear` wants each position, the receiver's too, to hold enough for *all* waiting transfers. It doesn't see that the oldest of them goes first whatever the others do. And `mayFreeRoom` holds a matched transfer back if the first side is in its member's share, and that member has anything else waiting, however much room is free. A member with over 32,768 trades in spare room has its immediate sides in that share.
+**Cause.** In `early_turns.go`, `isClear` wanted each position, the receiver's too, to hold enough for *all* waiting transfers. It didn't see that the oldest of them goes first whatever the others do. And `mayFreeRoom` held a matched transfer back if the first side was in its member's share, and that member had anything else waiting, however much room was free. A member with over 32,768 trades in spare room has its immediate sides in that share.
 
-**Why it is not mended.** A fix changes which block has an outcome, and so the rules of protocol version 4. It would count only the earlier waiting transfers against a position, and ask whether the share is nearly full. `TestATransferThatGoesOnBeforeItsTurnChangesNoEnding` would judge it.
+**Fix.** In protocol version 5 the transfers behind the one in hand don't count against its positions, and `mayFreeRoom` asks whether the share could fill. To count less was not enough: what an early transfer moved went to the end of the agenda, so one behind it would not have found its proceeds at its turn. It now stays off the agenda, as if the clock had moved it. Version 4 keeps the bug.
 
-**Test.** `TestWaitingTransfersEndOnceNoDueTradeIsLeftOnTheirPositions` is expected to fail in all three ways. Without the second instruction, the plain and the matched transfer both go on.
+A block looks at 8,192 waiting transfers, and any others still count as if they came first.
+
+**Tests.** `TestWaitingTransfersEndOnceNoDueTradeIsLeftOnTheirPositions`. `TestATransferThatGoesOnBeforeItsTurnChangesNoEnding` now also draws rivals and chains, and held for 12,000 further seeds.

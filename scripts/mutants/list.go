@@ -181,7 +181,7 @@ var mutants = []mutant{
 	{"an id that fits two members names the first", iso20022 + "/parties.go",
 		`case len(meant) > 1:`, `case len(meant) > 2:`, []string{iso20022}},
 	{"two members may have one BIC", ledger + "/state/members.go",
-		`if bic == "" || index < 0 {`, `if bic != "" || index < 0 {`, []string{client}},
+		`m.byBIC.Find(keyOfName(0, bic)); found {`, `m.byBIC.Find(keyOfName(0, bic)); found && bic == "" {`, []string{client}},
 
 	// Signing rules.
 	{"two blocks of one iteration may be ratified", chain + "/evidence.go",
@@ -699,7 +699,7 @@ var mutants = []mutant{
 	{"a repayment outlives its approver's office", ledger + "/amending.go",
 		`x.paying.EndOutOfOffice()`, ``, []string{ledger}},
 	{"a payout that is paying ends with its authority", ledger + "/payouts/payouts.go",
-		`p.step != instruction.Paying && wanted(`, `wanted(`, []string{ledger}},
+		`if p.step != instruction.Paying {`, `if p.step != 0 {`, []string{ledger}},
 	{"an amendment outlives the key that approved it", ledger + "/recovery.go",
 		`x.amending.Disown(p.By)`, ``, []string{ledger}},
 	{"a trade with priority loses its cash to netting", ledger + "/trades/net_version3.go",
