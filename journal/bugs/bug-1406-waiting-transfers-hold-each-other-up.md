@@ -13,7 +13,7 @@ The roomy deployment's three late rows, of 10.7 to 23.8 s, look alike, and two o
 
 **Cause.** In `early_turns.go`, `isClear` wanted each position, the receiver's too, to hold enough for *all* waiting transfers. It didn't see that the oldest of them goes first whatever the others do. And `mayFreeRoom` held a matched transfer back if the first side was in its member's share, and that member had anything else waiting, however much room was free. A member with over 32,768 trades in spare room has its immediate sides in that share.
 
-**Fix.** In protocol version 5 the transfers behind the one in hand don't count against its positions, and `mayFreeRoom` asks whether the share could fill. To count less was not enough: what an early transfer moved went to the end of the agenda, so one behind it would not have found its proceeds at its turn. It now stays off the agenda, as if the clock had moved it. Version 4 keeps the bug.
+**Fix.** In protocol version 5 the transfers behind the one in hand don't count against its positions, and `mayFreeRoom` asks whether the share could fill. To count less was not enough: what an early transfer moved went to the end of the agenda, so one behind it would not have found its proceeds at its turn. It now stays off the agenda, as if the clock had moved it. A first version also told the clock of that credit at once. In a stall that made up a cycle too early, and a random day had a trade lapse 750 ms sooner. Version 4 keeps the bug.
 
 A block looks at 8,192 waiting transfers, and any others still count as if they came first.
 

@@ -52,8 +52,8 @@ func (u *Update) writeAt(place *Place, guess uint32, quantity uint64) {
 	u.undo.record(at, before, quantity)
 	u.BondWatcher.PositionChanged(at, before, quantity)
 	u.liftLimits(at.Member, before, quantity)
-	isBackdated := u.Belated && rule.EarlyTurnsGoInOrder.HoldsIn(u.Protocol) // The clock sees it at once.
-	if (isBackdated || !u.noteChange(at.Figure(), int64(quantity-before))) && quantity > before {
+	isBackdated := u.Belated && rule.EarlyTurnsGoInOrder.HoldsIn(u.Protocol) // The clock sees it at once, and no trade waits for it.
+	if !isBackdated && !u.noteChange(at.Figure(), int64(quantity-before)) && quantity > before {
 		u.CreditWatcher.Credited(at)
 	}
 	const enough = 4 << 10
