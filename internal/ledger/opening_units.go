@@ -49,6 +49,6 @@ func decodeUnits(d *codec.Decoder, at *state.Version) {
 			d.Fail("a bad unit of a bond")
 			return
 		}
-		at.Terms.Set(uint32(bond), state.Terms{Lot: state.Lot{Minimum: 1, Multiple: 1}, Currency: uint16(currency), FaceDecimals: uint8(decimals)})
+		at.Terms.Put(uint32(bond), state.Terms{Lot: state.Lot{Minimum: 1, Multiple: 1}, Currency: uint16(currency), FaceDecimals: uint8(decimals)})
 	}
 }
