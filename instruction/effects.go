@@ -114,6 +114,8 @@ func (in *Instruction) Moved(outcome Outcome, progress Progress) Movement {
 // MayHaveSwept reports whether an ending is one that a Sweep can have after it has moved cash, which the ending doesn't
 // show. Only the refusals that it gets as it enters prove that it has moved none.
 func (in *Instruction) MayHaveSwept(outcome Outcome) bool {
+	// Any other ending is taken to be the worse one.
+	//exhaustive:ignore
 	switch outcome {
 	case Expired, RefUsed, UnknownMember, MemberSuspended, UnknownAccount, UnknownCurrency, LimitReached, LinksContradict, TooManyOpen:
 		return false

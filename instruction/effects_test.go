@@ -3,6 +3,7 @@ package instruction
 import (
 	"os"
 	"regexp"
+	"slices"
 	"testing"
 )
 
@@ -37,6 +38,21 @@ func TestTypeScriptHasTheSameEffects(t *testing.T) {
 		want := map[[2]bool]string{{}: "nothing", {true, false}: "bonds", {false, true}: "cash", {true, true}: "both"}[[2]bool{effect.Bonds.Moves(), effect.Cash.Moves()}]
 		if want = [...]string{AsMoved: want, AsRate: "rate", AsKept: "kept"}[effect.Figures]; theirs[kind.String()] != want {
 			t.Errorf("%v has %q there, and not %q", kind, theirs[kind.String()], want)
+		}
+	}
+}
+
+func TestEveryKindNamesItsSender(t *testing.T) {
+	for _, kind := range Kinds() {
+		in := Instruction{Kind: kind, By: 1, From: Account{Member: 2}, To: Account{Member: 3}}
+		if has := map[uint64]bool{1: kind.HasBy(), 2: kind.HasFrom(), 3: kind.HasTo()}; !has[in.Sender()] {
+			t.Errorf("%v takes its sender from a field that it lacks", kind)
+		}
+		// Whoever loses anything must have signed, unless it has consented before, as to a pledge, or is matched or in default.
+		effect, signers := kind.Effect(), append(in.Cosigners(), in.Sender())
+		losesUnasked := min(effect.Bonds.From, effect.Cash.From) < 0 && !slices.Contains(signers, 2) || min(effect.Bonds.To, effect.Cash.To) < 0 && !slices.Contains(signers, 3)
+		if losesUnasked && !kind.OneSided() && !kind.IsSentByTaker() && !kind.IsUnsigned() {
+			t.Errorf("%v takes from an account whose member need not sign", kind)
 		}
 	}
 }

@@ -161,6 +161,8 @@ func (in *Instruction) Deadline() int64 {
 
 // Sender is the member to whom the ref belongs.
 func (in *Instruction) Sender() uint64 {
+	// It must stay small enough to inline. TestEveryKindNamesItsSender covers the rest.
+	//exhaustive:ignore
 	switch in.Kind {
 	case FOP, DVP, Deliver, DeliverFree, Pay, Coupon, Repay, Pledge, ShareCash, AskWithdrawal, Sweep, Claim:
 		return in.From.Member
@@ -173,6 +175,8 @@ func (in *Instruction) Sender() uint64 {
 // Cosigner is the second member that must sign, if the kind has one and it is
 // not the sender itself. A Repay may have OtherOperators too: see Cosigners.
 func (in *Instruction) Cosigner() (member uint64, needed bool) {
+	// It must stay small enough to inline. TestEveryKindNamesItsSender covers the rest.
+	//exhaustive:ignore
 	switch in.Kind {
 	case DVP:
 		return in.To.Member, in.To.Member != in.From.Member

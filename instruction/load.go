@@ -14,6 +14,8 @@ const (
 //
 // It reads only the first byte, and never the ledger, so that all relays agree on whether a block is too large.
 func ExecutionCost(body []byte) int {
+	// It is a short cut for the commonest.
+	//exhaustive:ignore
 	switch Kind(body[0]) { // A schedule sets the top bit, and so matches none of these.
 	case FOP, DVP, Pay:
 		return plainCost

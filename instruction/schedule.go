@@ -226,6 +226,8 @@ func (k Kind) IsTrade() bool {
 
 // OtherSide returns the kind that this one is matched with, if it is one side of a trade.
 func (k Kind) OtherSide() (_ Kind, oneSided bool) {
+	// Only these have another side.
+	//exhaustive:ignore
 	switch k {
 	case Deliver:
 		return Receive, true

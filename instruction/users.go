@@ -113,6 +113,8 @@ func isApprovalRef(ref string) bool {
 }
 
 func (in *Instruction) appendUserFields(b []byte) []byte {
+	// Only the kinds for users come here.
+	//exhaustive:ignore
 	switch in.Kind {
 	case AddUser:
 		return cmp.Or(in.Rights, new(Rights)).Append(b)
@@ -123,6 +125,8 @@ func (in *Instruction) appendUserFields(b []byte) []byte {
 }
 
 func (in *Instruction) readUserFields(r *wire.Reader) {
+	// Only the kinds for users come here.
+	//exhaustive:ignore
 	switch in.Kind {
 	case AddUser:
 		in.Rights = ReadRights(r)

@@ -12,6 +12,8 @@
 
 **The property** plays 48 random days of the real ledger, in JPY, USD and KWD and with a bond in hundredths. After each block, every member's rows must add up to its positions, and the issuers' rows to the change of supply. Each receipt's `Moved`, its printed amounts, its listed sender, a file's totals and `submit`'s count must agree with those rows. It fails unless every kind that can move anything has. With the fix of 1459, 1461, 1463, 1466, 1478 or 1480 undone, it fails.
 
+**The linter.** `make lint` runs `exhaustive` over every switch on a kind, an outcome or an amendment's terms. Letting a `default` count would have needed one line in each, and caught nothing, since a silent default is the bug. So switches that decide rights, execution, reports or amendments name every case. Those that pick out a few, or are on the hot path, say why they need not. TypeScript and the console have no such switches, and nothing checks the console's lists of names.
+
 **What it doesn't cover.** The forecast and the gateway's messages have their own tests. The gateway's postings are a statement's rows, so those are covered.
 
 **A trap.** A statement's file is verified by drawing it up again, so mending a row makes old files fail. Each such fix needs the old form in `statement/earlier.go`.

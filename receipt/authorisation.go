@@ -180,6 +180,15 @@ func bringsIn(in *instruction.Instruction, signer instruction.Signature) bool {
 		return in.By == signer.Member && in.Signatures[0].KeyVersion == signer.KeyVersion-1
 	case instruction.RestoreKey:
 		return in.Subject == signer.Member && in.Version == signer.KeyVersion
+	case instruction.Sweep, instruction.ShareCash, instruction.AskWithdrawal, instruction.Total, instruction.Claim, instruction.AddHoliday,
+		instruction.SetCutOffs, instruction.Freeze, instruction.Thaw, instruction.FreezeBond, instruction.ThawBond, instruction.CloseOut,
+		instruction.MoveAccounts, instruction.TakeOver, instruction.Amend, instruction.Petition, instruction.Retract, instruction.Appoint,
+		instruction.Dismiss, instruction.Assign, instruction.AnnounceKey, instruction.Object, instruction.FOP, instruction.DVP, instruction.Deliver,
+		instruction.Receive, instruction.Cancel, instruction.Issue, instruction.Redeem, instruction.Fund, instruction.Withdraw, instruction.Admit,
+		instruction.Suspend, instruction.Reinstate, instruction.DeliverFree, instruction.ReceiveFree, instruction.Hold, instruction.Release,
+		instruction.Void, instruction.Reserve, instruction.Modify, instruction.StartPayment, instruction.Unlock, instruction.Open, instruction.Pay,
+		instruction.Coupon, instruction.Repay, instruction.Interest, instruction.Principal, instruction.Pledge, instruction.EndPledge,
+		instruction.Register, instruction.Approve, instruction.AddUser, instruction.RevokeUser, instruction.SetPolicy:
 	}
 	return false
 }

@@ -45,6 +45,8 @@ type OpenInstruction struct {
 func (o *OpenInstruction) TakeSellersAmount(before *OpenInstruction) {
 	buyer, seller := &o.Instruction, &before.Instruction
 	isMatched := !o.Step.Ended() || o.Progress.Total.Quantity > 0
+	// Any other step is of a matched trade.
+	//exhaustive:ignore
 	switch o.Step {
 	case instruction.Unmatched, instruction.AwaitingApproval, instruction.AwaitingTurn:
 		isMatched = false

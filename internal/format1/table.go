@@ -69,6 +69,8 @@ func (t *Table) after(change Change, id chain.Hash, scheme chain.Scheme) (*Table
 }
 
 func (t *Table) amend(terms epoch.Terms, scheme chain.Scheme) (err error) {
+	// Format 1 gains no kinds.
+	//exhaustive:ignore
 	switch terms := terms.(type) {
 	case *epoch.SetStakes:
 		for _, set := range terms.Stakes {

@@ -123,6 +123,11 @@ func (x *execution) decide(p *state.Prepared, body []byte, wasApproved bool) ins
 		return x.vetting.SetPolicy(p.By, p.Policy)
 	case instruction.ReplaceKey:
 		return x.addKey(p.By, p)
+	case instruction.Claim, instruction.AddHoliday, instruction.SetCutOffs, instruction.Freeze, instruction.Thaw, instruction.FreezeBond,
+		instruction.ThawBond, instruction.CloseOut, instruction.MoveAccounts, instruction.Amend, instruction.Petition, instruction.Retract,
+		instruction.Appoint, instruction.Dismiss, instruction.Assign, instruction.AnnounceKey, instruction.Object, instruction.RestoreKey,
+		instruction.RevokeKey, instruction.Deliver, instruction.Receive, instruction.DeliverFree, instruction.ReceiveFree, instruction.Void,
+		instruction.Reserve, instruction.Coupon, instruction.Repay, instruction.Interest, instruction.Principal:
 	}
 	return x.govern(p)
 }

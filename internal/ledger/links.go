@@ -35,6 +35,15 @@ func movesAlone(kind instruction.Kind) bool {
 	switch kind {
 	case instruction.Issue, instruction.Fund, instruction.Redeem, instruction.Withdraw, instruction.AskWithdrawal, instruction.Coupon, instruction.Repay, instruction.TakeOver:
 		return true
+	case instruction.Sweep, instruction.ShareCash, instruction.Total, instruction.Claim, instruction.AddHoliday, instruction.SetCutOffs,
+		instruction.Freeze, instruction.Thaw, instruction.FreezeBond, instruction.ThawBond, instruction.CloseOut, instruction.MoveAccounts,
+		instruction.Amend, instruction.Petition, instruction.Retract, instruction.Appoint, instruction.Dismiss, instruction.Assign,
+		instruction.AnnounceKey, instruction.Object, instruction.RestoreKey, instruction.RevokeKey, instruction.FOP, instruction.DVP,
+		instruction.Deliver, instruction.Receive, instruction.Cancel, instruction.Admit, instruction.Suspend, instruction.Reinstate,
+		instruction.ReplaceKey, instruction.DeliverFree, instruction.ReceiveFree, instruction.Hold, instruction.Release, instruction.Void,
+		instruction.Reserve, instruction.Modify, instruction.StartPayment, instruction.Unlock, instruction.Open, instruction.Pay,
+		instruction.Interest, instruction.Principal, instruction.Pledge, instruction.EndPledge, instruction.Register, instruction.Approve,
+		instruction.AddUser, instruction.RevokeUser, instruction.SetPolicy:
 	}
 	return false
 }

@@ -13,6 +13,8 @@ func (x *execution) govern(p *state.Prepared) instruction.Outcome {
 	if p.Kind.IsBySupervisor() {
 		return x.handleDefault(p)
 	}
+	// Only what the caller has left over comes here.
+	//exhaustive:ignore
 	switch p.Kind {
 	case instruction.Amend, instruction.Petition:
 		return x.amending.Amend(&p.Instruction)

@@ -26,5 +26,14 @@ func (r *reader) ownFields(in *instruction.Instruction) {
 			in.BondTerms.FaceDecimals = uint8(min(r.number("face_decimals"), instruction.MaxFaceDecimals+1))
 			in.Currency = ""
 		}
+	case instruction.Sweep, instruction.ShareCash, instruction.AskWithdrawal, instruction.Total, instruction.Claim, instruction.Freeze,
+		instruction.Thaw, instruction.FreezeBond, instruction.ThawBond, instruction.CloseOut, instruction.MoveAccounts, instruction.TakeOver,
+		instruction.Amend, instruction.Petition, instruction.Retract, instruction.Appoint, instruction.Dismiss, instruction.Assign,
+		instruction.AnnounceKey, instruction.Object, instruction.RestoreKey, instruction.RevokeKey, instruction.FOP, instruction.DVP,
+		instruction.Deliver, instruction.Receive, instruction.Cancel, instruction.Issue, instruction.Redeem, instruction.Fund, instruction.Withdraw,
+		instruction.Suspend, instruction.Reinstate, instruction.ReplaceKey, instruction.DeliverFree, instruction.ReceiveFree, instruction.Hold,
+		instruction.Release, instruction.Void, instruction.Reserve, instruction.StartPayment, instruction.Unlock, instruction.Open, instruction.Pay,
+		instruction.Coupon, instruction.Repay, instruction.Interest, instruction.Principal, instruction.Pledge, instruction.EndPledge,
+		instruction.Approve, instruction.AddUser, instruction.RevokeUser, instruction.SetPolicy:
 	}
 }

@@ -14,6 +14,8 @@ import (
 var userNames = []string{"user", "name", "until", "prefix", "accounts", "limits", "roots", "approve_free_deliveries", "terms_hash"}
 
 func (r *reader) userFields(in *instruction.Instruction) {
+	// Only the kinds for users have such fields.
+	//exhaustive:ignore
 	switch in.Kind {
 	case instruction.AddUser:
 		if in.Rights = r.rights(); r.number("user") != in.Key.UserNumber() {

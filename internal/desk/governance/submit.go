@@ -30,6 +30,7 @@ func IsOperators(amendment *epoch.Amendment) bool {
 	switch amendment.Terms.(type) {
 	case *epoch.SetStakes, *epoch.SetOperators, *epoch.SetBuilds, *epoch.SetRelays, *epoch.Upgrade:
 		return true
+	case *epoch.Convict, *epoch.ReplaceOperatorKey, *epoch.RotateKeys:
 	}
 	return false
 }

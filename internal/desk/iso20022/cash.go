@@ -120,6 +120,14 @@ func bankTransactionCode(in *instruction.Instruction, isDebit bool) *element {
 		code = [3]string{"PMNT", transfer, "BOOK"}
 	case instruction.Fund, instruction.Withdraw, instruction.AskWithdrawal, instruction.Sweep:
 		code = [3]string{"PMNT", transfer, "FICT"}
+	case instruction.ShareCash, instruction.Total, instruction.AddHoliday, instruction.SetCutOffs, instruction.Freeze, instruction.Thaw,
+		instruction.FreezeBond, instruction.ThawBond, instruction.CloseOut, instruction.MoveAccounts, instruction.Amend, instruction.Petition,
+		instruction.Retract, instruction.Appoint, instruction.Dismiss, instruction.Assign, instruction.AnnounceKey, instruction.Object,
+		instruction.RestoreKey, instruction.RevokeKey, instruction.FOP, instruction.DVP, instruction.Deliver, instruction.Receive,
+		instruction.Cancel, instruction.Issue, instruction.Redeem, instruction.Admit, instruction.Suspend, instruction.Reinstate,
+		instruction.ReplaceKey, instruction.DeliverFree, instruction.ReceiveFree, instruction.Hold, instruction.Release, instruction.Void,
+		instruction.Reserve, instruction.Modify, instruction.StartPayment, instruction.Unlock, instruction.Open, instruction.Pledge,
+		instruction.Register, instruction.Approve, instruction.AddUser, instruction.RevokeUser, instruction.SetPolicy:
 	}
 	return group("BkTxCd", group("Domn", leaf("Cd", code[0]), group("Fmly", leaf("Cd", code[1]), leaf("SubFmlyCd", code[2]))),
 		group("Prtry", leaf("Cd", in.Kind.String()), leaf("Issr", memberScheme)))

@@ -72,6 +72,8 @@ func (m *Message) acknowledge(status string, why Faults) Reply {
 }
 
 func (m *Message) answerWithdrawal(outcome instruction.Outcome) Reply {
+	// The rest are refusals, which are given by name.
+	//exhaustive:ignore
 	switch outcome {
 	case instruction.Settled:
 		return m.acknowledge("SETTLED", nil)

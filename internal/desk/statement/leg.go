@@ -80,6 +80,18 @@ func awaitedSides(open receipt.OpenInstruction) (_ instruction.Sides, areHolders
 			return instruction.FromSide, false
 		}
 		return instruction.ToSide, false
+	case instruction.Standing, instruction.Swept, instruction.MissedCutOff, instruction.DayHasBegun, instruction.AccountFrozen,
+		instruction.BondFrozen, instruction.ClosedOut, instruction.NotSuspended, instruction.AmendmentRefused, instruction.TooManyChanges,
+		instruction.NothingToRetract, instruction.NotAnnounced, instruction.TooSoon, instruction.LinkNotOpen, instruction.LinkFailed,
+		instruction.LinksContradict, instruction.AwaitingLink, instruction.RepoOpened, instruction.AwaitingTurn, instruction.Returned,
+		instruction.WrongSecret, instruction.IsLocked, instruction.Locked, instruction.BeingPaid, instruction.Settled, instruction.Expired,
+		instruction.RefUsed, instruction.Overflow, instruction.UnknownMember, instruction.MemberSuspended, instruction.NotPermitted,
+		instruction.Cancelled, instruction.TooManyOpen, instruction.NothingToCancel, instruction.AlreadyMember, instruction.LimitReached,
+		instruction.Lapsed, instruction.NotOpen, instruction.AlreadyRequested, instruction.Repeated, instruction.AwaitingDate,
+		instruction.PartlySettled, instruction.CancellationRequested, instruction.UnknownAccount, instruction.NotAccepted, instruction.RecordPassed,
+		instruction.BeingRepaid, instruction.RecordWithinDay, instruction.Paying, instruction.UnknownBond, instruction.UnknownCurrency,
+		instruction.Repaid, instruction.BelowMinimum, instruction.NotAMultiple, instruction.AlreadyRegistered, instruction.TermsDiffer,
+		instruction.UserTaken, instruction.NoSuchUser, instruction.TooFewRoots, instruction.AwaitingApproval:
 	}
 	return 0, false
 }

@@ -144,6 +144,8 @@ func counterpartyOf(in *instruction.Instruction, member uint64, other instructio
 func (l *legs) addLocking() {
 	in, whole := &l.Instruction, int64(l.Instruction.Quantity)
 	free, locked := int64(0), -int64(l.Moved().Quantity)
+	// Only these two move bonds that have not settled.
+	//exhaustive:ignore
 	switch l.Outcome {
 	case instruction.Locked:
 		free, locked = -whole, whole

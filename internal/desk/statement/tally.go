@@ -136,6 +136,8 @@ func (t *tally) follow(o receipt.FeedOutcome, sellersAmount uint64) {
 		open.order = uint64(len(t.books.Open)) + o.Number
 	}
 	open.SellersAmount = cmp.Or(sellersAmount, open.SellersAmount)
+	// Any other step replaces the one before.
+	//exhaustive:ignore
 	switch open.Instruction, open.Progress = *in, o.Progress; o.Outcome {
 	case instruction.CancellationRequested: // It waits for the same reason as before.
 	case instruction.RepoOpened:

@@ -63,6 +63,8 @@ func (w *waiting) disown(member uint64) {
 }
 
 func changesTable(a *format1.Amendment) bool {
+	// Format 1 gains no kinds.
+	//exhaustive:ignore
 	switch a.Terms.(type) {
 	case *epoch.SetStakes, *epoch.SetOperators:
 		return true

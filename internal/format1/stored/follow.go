@@ -55,6 +55,8 @@ func (s *State) settle(leaf *Leaf) {
 
 func (s *State) changeAssets(leaf *Leaf) {
 	asset, quantity := cmp.Or(leaf.ISIN, leaf.Currency), cmp.Or(leaf.Quantity, leaf.Amount)
+	// Format 1 gains no kinds.
+	//exhaustive:ignore
 	switch leaf.Kind {
 	case instruction.Open:
 		s.members[leaf.To.Member].open(leaf.To.ID, leaf.Unsolicited)
@@ -76,6 +78,8 @@ func (s *State) changeMembers(leaf *Leaf, block *chain.Header) {
 	if leaf.Kind.HasSubject() {
 		member = s.members[leaf.Subject]
 	}
+	// Format 1 gains no kinds.
+	//exhaustive:ignore
 	switch leaf.Kind {
 	case instruction.Admit:
 		s.addMember(&Member{ID: leaf.Subject, BIC: leaf.BIC, Keys: []Key{{leaf.Key, block.Height}}})
@@ -113,6 +117,8 @@ func (s *State) setRole(leaf *Leaf) {
 }
 
 func (s *State) changeAmendments(leaf *Leaf) {
+	// Format 1 gains no kinds.
+	//exhaustive:ignore
 	switch leaf.Kind {
 	case instruction.Amend, instruction.Petition:
 		amendment, _ := format1.ParseAmendment([]byte(leaf.Amendment)) // The ledger has accepted it.

@@ -66,6 +66,8 @@ func (s *State) followTrade(leaf *Leaf, now int64) {
 		all.numbered++
 		t.number, t.Day = all.numbered, s.file.Calendar().DateAt(max(s.onBusinessDay(leaf.Schedule.Due), now))
 	}
+	// Format 1 gains no kinds.
+	//exhaustive:ignore
 	switch leaf.Outcome {
 	case instruction.CancellationRequested:
 	case instruction.PartlySettled:

@@ -174,6 +174,7 @@ func (c *check) screen(encoded string) (err error) {
 		return c.screenRotation(terms)
 	case *epoch.ReplaceOperatorKey:
 		return c.screenOperatorKey(terms)
+	case *epoch.Convict, *epoch.SetBuilds, *epoch.SetOperators, *epoch.SetRelays, *epoch.SetStakes, *epoch.Upgrade:
 	}
 	return c.screenOperators()
 }

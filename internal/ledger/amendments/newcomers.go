@@ -25,6 +25,7 @@ func (a *Pending) builtOn(isLeaving func(*epoch.Amendment) bool) (built []*epoch
 			listed = terms.Canaries
 		case *epoch.SetRelays:
 			listed = terms.Approved
+		case *epoch.Convict, *epoch.ReplaceOperatorKey, *epoch.RotateKeys, *epoch.SetOperators, *epoch.SetStakes, *epoch.Upgrade:
 		}
 		switch terms, sets := amendment.Terms.(*epoch.SetStakes); {
 		case hasGap && !isLeaving(amendment) && len(listed) > 0 && int(slices.Max(listed)) >= firm:

@@ -66,6 +66,7 @@ func trackOf(amendment *epoch.Amendment) track {
 		return tableTrack
 	case *epoch.Upgrade:
 		return upgradeTrack
+	case *epoch.Convict, *epoch.ReplaceOperatorKey, *epoch.RotateKeys:
 	}
 	return ownTrack
 }

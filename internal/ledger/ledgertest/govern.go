@@ -16,6 +16,8 @@ func (s *Source) governing(in instruction.Instruction) instruction.Instruction {
 	if in.Kind.HasSubject() {
 		in.Subject = s.member()
 	}
+	// It fills in only what it has drawn.
+	//exhaustive:ignore
 	switch in.Kind {
 	case instruction.Appoint, instruction.Dismiss:
 		in.Role = pick(s, []instruction.Role{instruction.Issuer, instruction.CashAgent})

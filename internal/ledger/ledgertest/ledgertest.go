@@ -218,6 +218,8 @@ func (s *Source) fresh(now int64) instruction.Instruction {
 	if kind <= instruction.Receive || kind == instruction.Issue || kind == instruction.Redeem {
 		in.ISIN, in.Quantity = pick(s, Bonds), 1+s.Uint64N(3)
 	}
+	// It fills in only what it has drawn.
+	//exhaustive:ignore
 	switch kind {
 	case instruction.DVP, instruction.Deliver, instruction.Receive, instruction.Fund, instruction.Withdraw, instruction.Pay:
 		in.Currency, in.Amount = pick(s, Currencies), 1+s.Uint64N(3)

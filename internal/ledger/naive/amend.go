@@ -56,6 +56,7 @@ func track(amendment *epoch.Amendment) int {
 		return table
 	case *epoch.Upgrade:
 		return upgrade
+	case *epoch.Convict, *epoch.ReplaceOperatorKey, *epoch.RotateKeys:
 	}
 	return own
 }
@@ -240,7 +241,7 @@ func (n *Ledger) screen(sender uint64, amendment *epoch.Amendment) instruction.O
 			other, replaces := waiting.Terms.(*epoch.ReplaceOperatorKey)
 			noRoom = noRoom || replaces && other.Member == sender
 		}
-	default:
+	case *epoch.SetBuilds, *epoch.SetOperators, *epoch.SetRelays, *epoch.SetStakes, *epoch.Upgrade:
 		isNew, last := n.Amendments.originalOf(amendment) == nil, slices.Max(append([]uint64{0}, n.Amendments.serials[track(amendment)]...))
 		refused = instruction.IsPetitioner(sender) || isNew && (amendment.Serial <= last || amendment.After != last) || newcomers(amendment) > 32
 		noRoom = isNew && (len(n.Amendments.inTrack(track(amendment))) == map[int]int{table: 16, upgrade: 1}[track(amendment)] ||

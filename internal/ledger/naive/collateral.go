@@ -46,6 +46,8 @@ func (n *Ledger) beginClosing(t *trade) {
 
 // partiesOf returns the members on a trade's two sides. A pledge's are its sender, and then the other.
 func partiesOf(in *instruction.Instruction) (from, to uint64) {
+	// The rest go by their accounts.
+	//exhaustive:ignore
 	switch in.Kind {
 	case instruction.Pledge:
 		return in.From.Member, in.Subject

@@ -20,6 +20,8 @@ func (n *Ledger) govern(in instruction.Instruction, now int64) instruction.Outco
 	}
 	n.notices = maps.Clone(n.notices)
 	pending, announced := n.notices[in.Subject]
+	// Only what the caller has left over comes here.
+	//exhaustive:ignore
 	switch in.Kind {
 	case instruction.Amend, instruction.Petition:
 		return n.amend(in, now)

@@ -323,6 +323,8 @@ func (n *Ledger) try(t *trade, partial bool) (outcome instruction.Outcome, moved
 		return instruction.MemberSuspended, moved
 	}
 	total, part := &t.progress.Total, n.nextPart(t, partial)
+	// Any other refusal is passed on.
+	//exhaustive:ignore
 	switch outcome = n.settle(part, t.cashOfLeg()); outcome {
 	case instruction.Settled:
 		moved = instruction.Movement{Quantity: part.Quantity, Amount: part.Amount}

@@ -25,6 +25,8 @@ func (n *Ledger) waitsForObstacles(t *trade) bool {
 }
 
 func (n *Ledger) obstaclesOf(t *trade, refusal instruction.Outcome) []obstacle {
+	// The rest go by the parties.
+	//exhaustive:ignore
 	switch refusal {
 	case instruction.BeingRepaid, instruction.BondFrozen:
 		return []obstacle{{refusal: instruction.BeingRepaid, bond: t.transfer().ISIN}}

@@ -280,6 +280,8 @@ func (d *day) lostDebts(t *testing.T) (losses []string) {
 
 // isPaidOrForgiven lets a claim end with its link, since its coupon may not have been paid.
 func (f fate) isPaidOrForgiven(closedOut map[uint64]bool) bool {
+	// Any other ending is a loss.
+	//exhaustive:ignore
 	switch f.last.Outcome {
 	case instruction.Settled:
 		return true

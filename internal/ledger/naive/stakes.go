@@ -84,6 +84,12 @@ func (n *Ledger) stakeOf(k keyName, in instruction.Instruction) stake {
 		s.allAccounts, s.gives[in.Asset] = true, math.MaxInt64
 	case instruction.Hold, instruction.Cancel, instruction.Release, instruction.Modify:
 		return n.stakeInRequest(k, in)
+	case instruction.Claim, instruction.AddHoliday, instruction.SetCutOffs, instruction.Freeze, instruction.Thaw, instruction.FreezeBond,
+		instruction.ThawBond, instruction.CloseOut, instruction.MoveAccounts, instruction.Amend, instruction.Petition, instruction.Retract,
+		instruction.Appoint, instruction.Dismiss, instruction.Assign, instruction.AnnounceKey, instruction.Object, instruction.RestoreKey,
+		instruction.RevokeKey, instruction.Admit, instruction.Suspend, instruction.Reinstate, instruction.ReplaceKey, instruction.Void,
+		instruction.Reserve, instruction.Interest, instruction.Principal, instruction.Approve, instruction.AddUser, instruction.RevokeUser,
+		instruction.SetPolicy:
 	}
 	if in.Lock != nil && rule.LocksTakeAllAccounts.HoldsIn(n.protocol) {
 		s.allAccounts = in.Lock.Agent == k.member || in.Kind == instruction.ReceiveFree && in.To.Member == k.member

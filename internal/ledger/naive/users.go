@@ -132,6 +132,12 @@ func (n *Ledger) hasRoleFor(k keyName, in instruction.Instruction) bool {
 		return role == instruction.Root || in.Version == k.version && k.hasMadeUp(in.Ref)
 	case instruction.AddUser, instruction.SetPolicy, instruction.Object, instruction.Amend:
 		return role == instruction.Root
+	case instruction.Claim, instruction.AddHoliday, instruction.SetCutOffs, instruction.Freeze, instruction.Thaw, instruction.FreezeBond,
+		instruction.ThawBond, instruction.CloseOut, instruction.MoveAccounts, instruction.Petition, instruction.Retract, instruction.Appoint,
+		instruction.Dismiss, instruction.Assign, instruction.AnnounceKey, instruction.RestoreKey, instruction.RevokeKey, instruction.FOP,
+		instruction.DVP, instruction.Deliver, instruction.Receive, instruction.Admit, instruction.Suspend, instruction.Reinstate,
+		instruction.ReplaceKey, instruction.DeliverFree, instruction.ReceiveFree, instruction.Pay, instruction.Interest, instruction.Principal,
+		instruction.Pledge, instruction.EndPledge:
 	}
 	return role >= instruction.Instructor && in.Kind.IsTrade()
 }

@@ -75,6 +75,8 @@ func (x *Run) fail(old *trade) {
 }
 
 func failingStep(before instruction.Outcome) instruction.Outcome {
+	// Any other step fails for no lack.
+	//exhaustive:ignore
 	switch before {
 	case instruction.AwaitingSecurities:
 		return instruction.FailingForSecurities

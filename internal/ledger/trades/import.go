@@ -33,6 +33,8 @@ func (r *Register) Import(open ImportedTrade, from state.Origin, calendar genesi
 	if open.Request != nil {
 		t.request = new(from.OpenInstruction(open.Request))
 	}
+	// Format 1 gains no kinds.
+	//exhaustive:ignore
 	switch t.step {
 	case instruction.AwaitingDate:
 		t.awaitDate()

@@ -169,6 +169,16 @@ func (t *trade) addTaker(in *instruction.Instruction, members *state.Members) {
 	case instruction.EndPledge, instruction.TakeOver:
 		taker, _ := members.Index(in.By)
 		t.members, t.sides[0].Sender = [2]uint32{taker, owner}, taker
+	case instruction.Sweep, instruction.ShareCash, instruction.AskWithdrawal, instruction.Total, instruction.Claim, instruction.AddHoliday,
+		instruction.SetCutOffs, instruction.Freeze, instruction.Thaw, instruction.FreezeBond, instruction.ThawBond, instruction.CloseOut,
+		instruction.MoveAccounts, instruction.Amend, instruction.Petition, instruction.Retract, instruction.Appoint, instruction.Dismiss,
+		instruction.Assign, instruction.AnnounceKey, instruction.Object, instruction.RestoreKey, instruction.RevokeKey, instruction.FOP,
+		instruction.DVP, instruction.Deliver, instruction.Receive, instruction.Cancel, instruction.Issue, instruction.Redeem, instruction.Fund,
+		instruction.Withdraw, instruction.Admit, instruction.Suspend, instruction.Reinstate, instruction.ReplaceKey, instruction.DeliverFree,
+		instruction.ReceiveFree, instruction.Hold, instruction.Release, instruction.Void, instruction.Reserve, instruction.Modify,
+		instruction.StartPayment, instruction.Unlock, instruction.Open, instruction.Pay, instruction.Coupon, instruction.Repay,
+		instruction.Interest, instruction.Principal, instruction.Register, instruction.Approve, instruction.AddUser, instruction.RevokeUser,
+		instruction.SetPolicy:
 	}
 }
 

@@ -152,6 +152,8 @@ func (x *Run) request(p *state.Prepared, body []byte, lot state.Lot) instruction
 			return x.requestOfLock(p, body, t)
 		}
 	}
+	// Only requests come here.
+	//exhaustive:ignore
 	switch p.Kind {
 	case instruction.StartPayment, instruction.Unlock:
 		return instruction.NotOpen

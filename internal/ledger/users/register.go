@@ -184,6 +184,10 @@ func leastRole(in *instruction.Instruction, signer int) instruction.UserRole {
 		return instruction.Root
 	case instruction.AddUser, instruction.SetPolicy, instruction.Object, instruction.Amend:
 		return instruction.Root
+	case instruction.Claim, instruction.AddHoliday, instruction.SetCutOffs, instruction.Freeze, instruction.Thaw, instruction.FreezeBond,
+		instruction.ThawBond, instruction.CloseOut, instruction.MoveAccounts, instruction.Petition, instruction.Retract, instruction.Appoint,
+		instruction.Dismiss, instruction.Assign, instruction.AnnounceKey, instruction.RestoreKey, instruction.RevokeKey, instruction.Admit,
+		instruction.Suspend, instruction.Reinstate, instruction.ReplaceKey, instruction.Interest, instruction.Principal:
 	}
 	return ownKeyOnly
 }

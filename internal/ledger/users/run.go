@@ -70,6 +70,8 @@ func (x *Run) Admit(p *state.Prepared, body []byte) (_ instruction.Outcome, stop
 
 // outOfReach is the refusal for another's account. For a request it is the same as if the target were not there.
 func outOfReach(kind instruction.Kind) instruction.Outcome {
+	// The rest are refused.
+	//exhaustive:ignore
 	switch kind {
 	case instruction.Cancel:
 		return instruction.NothingToCancel
@@ -146,6 +148,15 @@ func (x *Run) changesWhoMayAct(in *instruction.Instruction) bool {
 	switch in.Kind {
 	case instruction.AddUser, instruction.SetPolicy, instruction.ReplaceKey, instruction.RevokeKey:
 		return true
+	case instruction.Sweep, instruction.ShareCash, instruction.AskWithdrawal, instruction.Total, instruction.Claim, instruction.AddHoliday,
+		instruction.SetCutOffs, instruction.Freeze, instruction.Thaw, instruction.FreezeBond, instruction.ThawBond, instruction.CloseOut,
+		instruction.MoveAccounts, instruction.TakeOver, instruction.Amend, instruction.Petition, instruction.Retract, instruction.Appoint,
+		instruction.Dismiss, instruction.Assign, instruction.AnnounceKey, instruction.Object, instruction.RestoreKey, instruction.FOP,
+		instruction.DVP, instruction.Deliver, instruction.Receive, instruction.Cancel, instruction.Issue, instruction.Redeem, instruction.Fund,
+		instruction.Withdraw, instruction.Admit, instruction.Suspend, instruction.Reinstate, instruction.DeliverFree, instruction.ReceiveFree,
+		instruction.Hold, instruction.Release, instruction.Void, instruction.Reserve, instruction.Modify, instruction.StartPayment,
+		instruction.Unlock, instruction.Open, instruction.Pay, instruction.Coupon, instruction.Repay, instruction.Interest, instruction.Principal,
+		instruction.Pledge, instruction.EndPledge, instruction.Register, instruction.Approve, instruction.RevokeUser:
 	}
 	return in.Kind == instruction.RevokeUser && x.isRoot(in.By, in.Version)
 }

@@ -46,6 +46,12 @@ func stakeOf(in *instruction.Instruction, member uint64) stake {
 		s.from, s.whole, s.bonds, s.cash = in.By != member, in.By == member, in.Quantity > 0, in.Amount > 0
 	case instruction.Coupon, instruction.Repay, instruction.Register, instruction.Total, instruction.Claim, instruction.StartPayment, instruction.Unlock, instruction.TakeOver:
 		s.whole = true
+	case instruction.AddHoliday, instruction.SetCutOffs, instruction.Freeze, instruction.Thaw, instruction.FreezeBond, instruction.ThawBond,
+		instruction.CloseOut, instruction.MoveAccounts, instruction.Amend, instruction.Petition, instruction.Retract, instruction.Appoint,
+		instruction.Dismiss, instruction.Assign, instruction.AnnounceKey, instruction.Object, instruction.RestoreKey, instruction.RevokeKey,
+		instruction.Cancel, instruction.Admit, instruction.Suspend, instruction.Reinstate, instruction.ReplaceKey, instruction.Hold,
+		instruction.Release, instruction.Void, instruction.Reserve, instruction.Modify, instruction.Interest, instruction.Principal,
+		instruction.Approve, instruction.AddUser, instruction.RevokeUser, instruction.SetPolicy:
 	}
 	return s
 }

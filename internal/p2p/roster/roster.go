@@ -256,6 +256,7 @@ func (p *past) amend(terms epoch.Terms) {
 				p.veterans.Add(set.Validator)
 			}
 		}
+	case *epoch.Convict, *epoch.ReplaceOperatorKey, *epoch.SetBuilds, *epoch.SetOperators, *epoch.SetRelays, *epoch.Upgrade:
 	}
 }
 

@@ -103,6 +103,7 @@ func (a *Amendment) possessions() (all []Possession) {
 		}
 	case *RotateKeys:
 		all = append(all, Possession{terms.VoteKey, terms.Proof})
+	case *Convict, *ReplaceOperatorKey, *SetBuilds, *SetOperators, *SetRelays, *Upgrade:
 	}
 	return all
 }
@@ -194,6 +195,7 @@ func (d *Draft) checkSigner(amendment *Amendment) error {
 		return checkSerial(amendment.Serial, d.next.UpgradeSerial)
 	case *Convict:
 		return nil
+	case *SetBuilds, *SetOperators, *SetRelays, *SetStakes:
 	}
 	return checkSerial(amendment.Serial, d.next.Serial)
 }

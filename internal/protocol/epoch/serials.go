@@ -17,6 +17,7 @@ func (s Serials) Before(terms Terms) uint64 {
 		return s.Upgrade
 	case *RotateKeys:
 		return s.Rotations[uint32(terms.Validator)]
+	case *Convict, *ReplaceOperatorKey:
 	}
 	return 0
 }
