@@ -75,7 +75,7 @@ func (n *Connection) admission(ctx context.Context, signer instruction.Signer, r
 	if len(response.Receipt) == 0 {
 		return nil, response.FinalHeight, nil
 	}
-	r, err := proven(ctx, n, n.client.receipts.Verify, response.Receipt)
+	r, err := proven(ctx, n, n.client.receipts.VerifyProvisionally, response.Receipt)
 	if err != nil {
 		return nil, 0, err
 	}

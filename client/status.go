@@ -229,7 +229,7 @@ func proofIn(status *v1.InstructionStatus) []byte {
 
 // receiptOfRef verifies a receipt, and that it is of the instruction that used a ref.
 func (n *Connection) receiptOfRef(ctx context.Context, proof []byte, sender uint64, ref string) (*receipt.Receipt, error) {
-	r, err := proven(ctx, n, n.client.receipts.Verify, proof)
+	r, err := proven(ctx, n, n.client.receipts.VerifyProvisionally, proof)
 	if err == nil && !n.client.isOfRef(r, sender, ref) {
 		return nil, fmt.Errorf("%w: the receipt is not of the instruction that used the ref", ErrForged)
 	}

@@ -50,17 +50,18 @@ func (v *Verifier) Epoch() uint32 {
 }
 
 // InForceSince returns the first epoch since which no stake or vote key has changed, as none does in an upgrade. The table of
-// any earlier epoch has retired, so its proofs are only as good as its old keys are secret.
+// any earlier epoch has retired, so its proofs are only as good as its old keys are secret. So has the table before a restart
+// that MayGoDeeper, since it has signed two chains.
 func (v *Verifier) InForceSince() uint32 {
 	if v.format1 != nil {
 		return v.Epoch()
 	}
-	since := v.history.Latest()
+	since, restarts := v.history.Latest(), v.Restarts()
 	for number := since.Number; number > 0; number-- {
 		earlier, isKnown := v.history.Epoch(number - 1) // A change that was withdrawn leaves a gap.
 		if !isKnown {
 			continue
-		} else if !slices.EqualFunc(earlier.Validators, since.Validators, func(a, b epoch.Validator) bool { return a.Stake == b.Stake && a.VoteKey == b.VoteKey }) {
+		} else if slices.ContainsFunc(restarts, func(r Restart) bool { return r.MayGoDeeper && r.Epoch == since.Number }) || !slices.EqualFunc(earlier.Validators, since.Validators, func(a, b epoch.Validator) bool { return a.Stake == b.Stake && a.VoteKey == b.VoteKey }) {
 			break
 		}
 		since = earlier

@@ -44,7 +44,8 @@ type Block struct {
 
 	outcomes, state merkle.Hash
 	finality        []byte
-	restsOn         uint32 // see chain.Finality.RestsOn
+	restsOn         uint32   // see chain.Finality.RestsOn
+	unlistedIn      *Restart // see checkListed
 	isFormat1       bool
 	calendar        *genesis.Calendar
 }

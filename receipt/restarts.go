@@ -36,6 +36,9 @@ type Restart struct {
 	Common, Base uint64
 	// Trust says what it rests on, and prints as a sentence.
 	Trust epoch.Trust
+	// MayGoDeeper is set if the restart could not tell how far back a lost chain had parted. Common is then only where its
+	// list of blocks ends, and a proof of a lower block is Unproven.
+	MayGoDeeper bool
 }
 
 // An UnconfirmedRestartError means that the network has been restarted, and that the owner has yet to confirm it.
@@ -76,7 +79,8 @@ func CheckCursor(history *epoch.History, from Cursor) error {
 func RestartOf(history *epoch.History, handover *epoch.Handover) Restart {
 	change := handover.Change
 	made, _ := history.Epoch(change.Number) // It has the hash, which can take milliseconds to work out.
-	return Restart{made.ID, change.Number, change.Restart.Time, change.Restart.Common(), handover.Header.Height, history.Trust(handover)}
+	mayGoDeeper := !change.Restart.IsTraced() && change.Restart.Common() > history.First().Origin.Height
+	return Restart{made.ID, change.Number, change.Restart.Time, change.Restart.Common(), handover.Header.Height, history.Trust(handover), mayGoDeeper}
 }
 
 // Confirm accepts restarts, by the ids that the operators have announced. Until it has been given those restarts, the
@@ -115,29 +119,6 @@ func (v *Verifier) checkRestarts(block *Block) error {
 		}
 	}
 	return nil
-}
-
-// A GivenUpError is an ErrGivenUp that names its restart.
-type GivenUpError struct {
-	Restart
-	// Height is that of the block which the proof is of.
-	Height uint64
-}
-
-func (e *GivenUpError) Error() string {
-	return fmt.Sprintf("its block, of height %d, was given up in the restart %v", e.Height, e.ID)
-}
-
-func (e *GivenUpError) Unwrap() error { return ErrGivenUp }
-
-// givenUp returns the error for a proof that is not kept. Of the restarts that reach back to it, it names the first.
-func (v *Verifier) givenUp(header *chain.Header) error {
-	for _, restart := range v.Restarts() {
-		if restart.Epoch > header.Electorate.Epoch() && restart.Common <= header.Height {
-			return &GivenUpError{restart, header.Height}
-		}
-	}
-	return ErrGivenUp
 }
 
 // takeRestart takes the first restart in a list, with the handovers before it, and reports whether there is one.

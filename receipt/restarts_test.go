@@ -24,7 +24,7 @@ type restartStep struct {
 	Handovers [][]byte       `json:"handovers,omitempty"`
 }
 
-const givenUp, unconfirmed verdict = "given up", "unconfirmed"
+const givenUp, unproven, unconfirmed verdict = "given up", "unproven", "unconfirmed"
 
 const casesRestarts, restartsGenesis = "testdata/cases/restarts.json", "testdata/cases/restarts-genesis.json"
 
@@ -34,6 +34,8 @@ func verdictOf(err error) verdict {
 		return accepted
 	case errors.Is(err, ErrGivenUp):
 		return givenUp
+	case errors.As(err, new(*UnprovenError)):
+		return unproven
 	case errors.As(err, new(*UnconfirmedRestartError)):
 		return unconfirmed
 	case errors.As(err, new(*MissingHandoverError)):
@@ -47,7 +49,7 @@ func TestSharedRestarts(t *testing.T) {
 	var steps []restartStep
 	if *update {
 		s := &forkedChain{t: t}
-		for _, add := range []func(){s.fork, s.forgingOperators, s.falseRestarts, s.rivalHandovers, s.replacedOperators, s.runningChange} {
+		for _, add := range []func(){s.fork, s.forgingOperators, s.falseRestarts, s.rivalHandovers, s.replacedOperators, s.runningChange, s.lostWitnesses, s.shortList, s.carriedKeys} {
 			s.begin()
 			add()
 		}
@@ -270,6 +272,81 @@ func (s *forkedChain) runningChange() {
 	s.give("a restart that completes the running change", accepted, restart)
 	s.show("a receipt of both tables of that change", accepted, joint)
 	s.show("a receipt of the table that both have made", accepted, s.receiptAt(s.grow(blocks, 10, 3), 9))
+}
+
+// Bugs 1492 and 1493: the block is kept, and the later ones that prove it are not.
+func (s *forkedChain) lostWitnesses() {
+	past := newForgedPast(s.forge)
+	byHistory := func(entry int) []byte {
+		page := past.page(entry, entry+1, Outcomes)
+		page.Entries[0].Items[1].Leaf = nil
+		return Join(past.head, page.Append([]byte{byHistory}))
+	}
+	from := s.History.Latest()
+	s.Propose(s.Approve(retiring(1), operators...))
+	joint := *s.kept[4]
+	joint.Header.Next = chain.Jointly(1)
+	through := func(blocks []*chain.Block, first int) []byte {
+		proof := s.Finalize(blocks[len(blocks)-2], blocks[len(blocks)-1]).Finality
+		proof.Headers, proof.Validation = nil, blocks[first].Validation
+		for _, block := range blocks[first:] {
+			proof.Headers = append(proof.Headers, block.Header)
+		}
+		return Join(proof.Append(nil), s.inclusion(0))
+	}
+	starting := *s.kept[6]
+	starting.Next = chain.Jointly(1)
+	onward, rival := s.grow(append(s.kept[:6:6], &starting), 8, 1), s.grow(append(s.kept[:4:4], &joint), 6, 2)
+	pastTheBase, ofTheRival := through(onward, 3), through(rival, 1)
+	restart := s.SignRestart(from, &epoch.Restart{Base: s.kept[4].Header, Lost: []epoch.LostBlock{{Height: 8, Block: onward[8].Hash()}}}, operators...)
+
+	s.afresh("a desk whose receipts are proven by later blocks", restart)
+	s.give("a restart that drops a change", accepted, restart)
+	s.show("a receipt that leads through the base to the dropped table", accepted, pastTheBase)
+	s.show("a receipt that leads past the base to the dropped table", unproven, ofTheRival)
+	s.show("a receipt by history of a kept height", unproven, byHistory(0))
+	s.show("a receipt by history of a lost height", givenUp, byHistory(4))
+	s.afresh("a desk that has not confirmed that restart")
+	s.give("the restart that drops a change", accepted, restart)
+	s.show("a receipt that only the unconfirmed restart seals in place of the dropped table", unconfirmed, pastTheBase)
+}
+
+// Bug 1491: the chains parted after height 4, and the restart lists only height 7.
+func (s *forkedChain) shortList() {
+	kept := s.grow(s.kept, 8, 1)
+	short := s.SignRestart(s.History.Latest(), &epoch.Restart{
+		Base: kept[8].Header, Kept: []chain.Hash{kept[7].Hash()}, Lost: []epoch.LostBlock{{Height: 6}, {Height: 10, Block: s.lost[10].Hash()}},
+	}, operators...)
+	s.afresh("a desk after a restart whose list is too short", short)
+	s.give("the restart with the short list", accepted, short)
+	s.show("an undone receipt below the list", unproven, s.receiptAt(s.lost, 5))
+	s.show("a kept receipt below the list", unproven, s.receiptAt(kept, 5))
+	s.show("a kept receipt in the list", accepted, s.receiptAt(kept, 7))
+	s.show("an undone receipt at a height in the list", givenUp, s.receiptAt(s.lost, 7))
+}
+
+// Bugs 1494 and 1495.
+func (s *forkedChain) carriedKeys() {
+	from, successor := s.History.Latest(), ledgertest.Signer(2, 0)
+	dropped := []*epoch.Handover{s.changeAt(8, retiring(0))}
+	dropped = append(dropped, s.changeAt(12, &epoch.SetOperators{Operators: []epoch.Operator{{Member: 2, Key: genesis.Key(ledgertest.Key(2, 0))}}, Threshold: 1}))
+	carrying := func(handovers ...*epoch.Handover) *epoch.Restart {
+		return &epoch.Restart{Base: s.kept[6].Header, Dropped: handovers}
+	}
+	unsealed := *dropped[1]
+	unsealed.Seal = &chain.Certificate{Statement: unsealed.Seal.Statement, Signers: unsealed.Seal.Signers, Sum: dropped[0].Seal.Sum}
+	restart := s.SignRestart(from, carrying(dropped...), successor)
+	s.afresh("a desk that has followed changes since the backup")
+	s.give("the changes since the backup", accepted, dropped...)
+	s.give("a restart that carries them, by the former operators", refused, s.SignRestart(from, carrying(dropped...), operators...))
+	s.give("a restart that carries only the first, by the former operators", refused, s.SignRestart(from, carrying(dropped[0]), operators...))
+	s.give("a restart that carries them, by the present operator", accepted, restart)
+	s.afresh("a new desk", restart)
+	s.give("a restart whose operator no sealed handover appoints", refused, s.SignRestart(from, carrying(dropped[0], &unsealed), successor))
+	s.give("a restart whose dropped handovers have a gap", refused, s.SignRestart(from, carrying(dropped[1]), successor))
+	s.give("the restart that carries the changes", accepted, restart)
+	must.Do(s.History.TakeRestart([]*epoch.Handover{restart}))
+	s.show("a receipt of the table with the carried rows", accepted, s.receiptAt(s.grow(s.kept, 8, 3), 7))
 }
 
 func TestAFileOfHandoversConfirmsNothing(t *testing.T) {

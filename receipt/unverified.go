@@ -90,16 +90,26 @@ func UnverifiedClaim(data []byte) (c Claim, err error) {
 	if file.Proof != nil {
 		file.Finality, file.Inclusion = partsIn(file.Proof)
 	}
-	if page, isByHistory := bytes.CutPrefix(file.Inclusion, []byte{byHistory}); !isByHistory {
+	if entry, isByHistory := entryIn(file.Inclusion); isByHistory {
+		c.Height, c.Time = entry.Height, entry.Time
+	} else {
 		r := wire.NewReader(file.Finality)
 		r.Uvarint()
 		header := chain.ReadHeader(r)
 		c.Height, c.Time = header.Height, header.Time
-	} else if entries := history.ReadPage(wire.NewReader(page)).Entries; len(entries) > 0 {
-		c.Height, c.Time = entries[0].To.Height, entries[0].To.Time
 	}
 	c.Instruction, c.Outcome, c.Progress, err = instruction.DecodeLeaf(leafIn(file.Inclusion))
 	return c, err
+}
+
+// entryIn returns the block that an inclusion by history speaks of.
+func entryIn(inclusion []byte) (_ history.Mark, isByHistory bool) {
+	if page, found := bytes.CutPrefix(inclusion, []byte{byHistory}); found {
+		if entries := history.ReadPage(wire.NewReader(page)).Entries; len(entries) > 0 {
+			return entries[0].To, true
+		}
+	}
+	return history.Mark{}, false
 }
 
 // UnverifiedInclusion is Unverified for an inclusion.

@@ -75,6 +75,19 @@ func (v *Verifier) Genesis() *genesis.File { return v.network.Genesis }
 
 // Verify checks a receipt, given as a JSON file or in its compact form.
 func (v *Verifier) Verify(data []byte) (*Receipt, error) {
+	r, err := v.VerifyProvisionally(data)
+	if err == nil {
+		err = r.checkListed()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return r, nil
+}
+
+// VerifyProvisionally is Verify, but passes a receipt that is older than a restart can vouch for. It is for this module's
+// client, which believes any earlier table's receipt only once the member's history bears it out.
+func (v *Verifier) VerifyProvisionally(data []byte) (*Receipt, error) {
 	if len(data) > MaxSize {
 		return nil, fmt.Errorf("not a receipt: larger than %d bytes", MaxSize)
 	}
@@ -100,6 +113,9 @@ func (v *Verifier) verifyCompact(data []byte) (*Receipt, error) {
 func (v *Verifier) verifyParts(finality, inclusion []byte) (*Receipt, error) {
 	block, err := v.VerifyBlock(finality)
 	if err != nil {
+		if entry, isByHistory := entryIn(inclusion); isByHistory {
+			err = judgeByHistory(err, entry.Height)
+		}
 		return nil, err
 	}
 	return block.Open(inclusion)
@@ -123,10 +139,10 @@ func (v *Verifier) check(encoded []byte, known uint32) (*Block, error) {
 	r := wire.NewReader(encoded)
 	finality := chain.ReadFinality(r)
 	err := r.Finish()
-	if err == nil && !finality.IsKept(v.network) {
-		return nil, v.givenUp(finality.Header())
-	}
 	if err == nil {
+		if err := v.judge(finality); err != nil {
+			return nil, err
+		}
 		err = v.network.VerifyTogether(finality.Verify)
 	}
 	if errors.Is(err, chain.ErrUnknownElectorate) {
@@ -143,6 +159,6 @@ func (v *Verifier) check(encoded []byte, known uint32) (*Block, error) {
 	return &Block{
 		ChainID: v.network.ID, Height: header.Height, Iteration: header.Iteration, BlockHash: header.Hash(), Time: header.Time,
 		Electorate: header.Electorate, outcomes: finality.Results().Outcomes, state: finality.Results().State, finality: encoded,
-		restsOn: finality.RestsOn(v.network), isFormat1: v.format1 != nil, calendar: new(v.Genesis().Calendar()),
+		restsOn: finality.RestsOn(v.network), unlistedIn: v.unlistedIn(finality), isFormat1: v.format1 != nil, calendar: new(v.Genesis().Calendar()),
 	}, nil
 }

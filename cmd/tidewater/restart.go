@@ -23,7 +23,7 @@ func newRestartCommand() *cobra.Command {
   1. halt      Each surviving validator stops voting for good, and writes down what it knows.
   2. draft     One operator finds the best block to go on from. Desks then have time to show later receipts.
   3. sign      The operators sign, each only once.
-  4. install   One validator is given the restart, and the others learn it from that one.
+  4. install   One validator is given the restart, and those that have halted learn it from that one.
   5. confirm   Each desk confirms the restart's id. Its commands stop until it has.
   6. lost      Each desk lists what was undone, and sends that again.
 
@@ -64,6 +64,12 @@ func readRestart(path string, origin *epoch.History) (*checkedRestart, error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return checked, nil
+}
+
+// signers returns the epoch whose operators sign.
+func (r *checkedRestart) signers() *epoch.Epoch {
+	last, _ := r.from.LastBefore(r.Restart().Change.Restart) // Check has done that.
+	return last
 }
 
 func (r *checkedRestart) print(output io.Writer) (err error) {

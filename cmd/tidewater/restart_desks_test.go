@@ -173,8 +173,9 @@ func TestAfterARealForkEachDeskStopsListsWhatItLostAndSettlesItOnce(t *testing.T
 	n.fail("restart confirm "+strings.Repeat("0", 64), id)
 	n.running[theObserver].Wait()
 	n.fail("node --home "+theObserver, "restart confirm "+id)
-	for _, proof := range []string{"lost.jsonl", "positions.json", "statement.json", "signed.json", "again.json"} {
-		if status, output := exitOf(t, n.dir, "verify "+proof); status != cli.Failed || !strings.Contains(output, "given up") || strings.Contains(output, ": verified") {
+	// again.json is of a transfer that stands, and only its proof is lost (bug 1492).
+	for proof, verdict := range map[string]string{"lost.jsonl": "given up", "positions.json": "given up", "statement.json": "given up", "signed.json": "given up", "again.json": "unproven"} {
+		if status, output := exitOf(t, n.dir, "verify "+proof); status != cli.Failed || !strings.Contains(output, "NOT VERIFIED: "+verdict) || strings.Contains(output, ": verified") {
 			t.Errorf("%s has status %d:\n%s", proof, status, output)
 		}
 	}

@@ -388,3 +388,23 @@ func TestAnAgentGoesOnAfterARestartAndPaysOnce(t *testing.T) {
 		t.Error("it has been paid twice")
 	}
 }
+
+// Bug 1485.
+func TestASuspendedOperatorSignsNoRestartAndNoRelayInstallsOneThatItHasSigned(t *testing.T) {
+	d := foundDisaster(t, 250, 25, 25, 25, 25)
+	d.start(d.homes...)
+	d.succeed("set-operators --key members/1.key --ref G-1 --threshold 1 1=" + d.succeed("public-key members/1.key") + " 2=" + d.succeed("public-key members/2.key"))
+	d.succeed("governance --wait")
+	d.succeed("suspend --key members/1.key --ref G-2 --member 2")
+	d.succeed("positions --key members/1.key")
+	drafted := d.succeed("restart draft --wait 0s" + d.halt(d.homes...))
+	d.fail("restart sign restart.json --key members/2.key", "suspended")
+	d.shell(`grep -v '"barred"' restart.json | sed '/"ancestry"/s/,$//' > edited.json && mkdir apart && cp genesis.json apart`)
+	d.succeed("restart sign edited.json --key members/2.key --genesis apart/genesis.json")
+	d.fail("restart install edited.json --home validators/0", "nothing was installed", "member 2")
+	if !strings.Contains(drafted, "the operators [1] must") {
+		t.Errorf("the draft says:\n%s", drafted)
+	}
+	d.succeed("restart sign restart.json --key members/1.key")
+	d.succeed("restart install restart.json --home validators/0")
+}

@@ -73,7 +73,7 @@ func (d *drafting) draft(command *cobra.Command, reports []string) error {
 	if err != nil {
 		return withRemedy(err)
 	}
-	drafted := &checkedRestart{File: &restart.File{Handovers: handovers}}
+	drafted := &checkedRestart{File: &restart.File{Handovers: handovers, Barred: survey.Barred()}}
 	if drafted.Ancestry, err = survey.Prove(handovers); err != nil {
 		return err
 	}
@@ -84,9 +84,9 @@ func (d *drafting) draft(command *cobra.Command, reports []string) error {
 		for _, name := range names {
 			command.PrintErrf("Not compared: %s.\n", name)
 		}
-		command.PrintErrf("The files end at height %d, and every older receipt will go on verifying. If a fork may be older, halt a relay again, with more --heights.\n", lowest)
+		command.PrintErrf("The files end at height %d, and an older receipt goes on verifying unless a loss is declared. If a fork may be older, halt a relay again, with more --heights.\n", lowest)
 	}
-	if len(drafted.from.Operators) == 0 {
+	if len(drafted.signers().Operators) == 0 {
 		return errors.New("this network has no operators, so nobody could sign a restart")
 	}
 	if drafted.SignAfter, err = d.signAfter(command, drafted, origin); err != nil {
@@ -95,9 +95,18 @@ func (d *drafting) draft(command *cobra.Command, reports []string) error {
 	if err := errors.Join(save(d.out, drafted.Marshal(origin.First().ID)), drafted.print(command.OutOrStdout())); err != nil {
 		return err
 	}
-	_, err = fmt.Fprintf(command.OutOrStdout(), "Wrote %s. Desks may show receipts until %s. Then %d of the operators must run \"tidewater restart sign\".\n",
-		d.out, drafted.SignAfter.UTC().Format(time.RFC3339), drafted.from.Threshold)
+	_, err = fmt.Fprintf(command.OutOrStdout(), "Wrote %s. Desks may show receipts until %s. Then %d of the operators %v must run \"tidewater restart sign\".\n",
+		d.out, drafted.SignAfter.UTC().Format(time.RFC3339), drafted.signers().Threshold, mayStillSign(drafted))
 	return err
+}
+
+func mayStillSign(drafted *checkedRestart) (members []uint64) {
+	for _, operator := range drafted.signers().Operators {
+		if !drafted.Barred.Has(operator) {
+			members = append(members, operator.Member)
+		}
+	}
+	return members
 }
 
 func withRemedy(err error) error {

@@ -116,7 +116,11 @@ func (r *records) visit(path string, entry fs.DirEntry, err error) error {
 func (r *records) addProof(path string, data []byte) error {
 	_, err := r.verify(data)
 	givenUp, isGivenUp := errors.AsType[*receipt.GivenUpError](err)
-	if !isGivenUp {
+	if doubt, isUnproven := errors.AsType[*receipt.UnprovenError](err); isUnproven { // The history will show whether it stands.
+		if givenUp = (&receipt.GivenUpError{Restart: doubt.Restart}); doubt.MayGoDeeper {
+			givenUp.Common = min(doubt.Common, max(doubt.Height, 1)-1)
+		}
+	} else if !isGivenUp {
 		return err
 	}
 	if !receiptfile.OpensAsReceipt(data) && (receipt.IsStatement(data) || statement.IsProven(data)) {

@@ -82,7 +82,8 @@ func newRestartInstallCommand() *cobra.Command {
 		Short: "Give a stopped node a restart that the operators have signed",
 		Long: `Check a restart, and save it in the home of a stopped validator or observer.
 
-One relay is enough: other nodes learn the restart from their peers, and so does a node that is restored from a backup.`,
+One relay is enough: validators that have halted learn the restart from their peers, and so does one that is restored from a
+backup. Any other gives up no final block on a peer's word: its status then asks for this command.`,
 		Example: "  sudo -u tidewater tidewater restart install restart.json --home /var/lib/tidewater",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, paths []string) error {

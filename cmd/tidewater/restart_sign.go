@@ -74,16 +74,18 @@ func (s *restartSigning) sign(command *cobra.Command, path string) error {
 	if file.from.VerifyApprovals(change) == nil {
 		next = `Give the file to "tidewater restart install", and its id to every member.`
 	}
-	_, err = fmt.Fprintf(command.OutOrStdout(), "Signed: %d of the %d that it needs. %s\n", len(change.Restart.Approvals), file.from.Threshold, next)
+	_, err = fmt.Fprintf(command.OutOrStdout(), "Signed: %d of the %d that it needs. %s\n", len(change.Restart.Approvals), file.signers().Threshold, next)
 	return err
 }
 
 // agree fails unless the operator may sign, and means to. It then notes the restart as signed.
 func (s *restartSigning) agree(file *checkedRestart, signer instruction.Signer) error {
-	operator, sits := file.from.Operator(signer.Member)
+	operator, sits := file.signers().Operator(signer.Member)
 	switch {
 	case !sits || operator.Key != genesis.Key(signer.Public()):
-		return fmt.Errorf("that is not the key of an operator of epoch %d", file.from.Number)
+		return fmt.Errorf("that is not the key of an operator of epoch %d", file.signers().Number)
+	case file.Barred.Has(operator):
+		return fmt.Errorf("member %d is suspended, or has revoked or replaced that key", operator.Member)
 	case time.Now().Before(file.SignAfter):
 		return fmt.Errorf("desks may show receipts until %s", file.SignAfter.UTC().Format(time.RFC3339))
 	case len(file.Restart().Change.Restart.Lost) > 0 && !s.declaresLoss:

@@ -27,6 +27,8 @@ type verification struct {
 	verifier                    *receipt.Verifier
 	inForceSince                uint32
 	checked, failed, unreliable int
+	// unlisted are the unreliable ones that are unproven.
+	unlisted int
 }
 
 func newVerifyCommand() *cobra.Command {
@@ -37,14 +39,15 @@ func newVerifyCommand() *cobra.Command {
 		Long: `Verify receipts against the genesis file, and print what each proves. No node is asked. If the validators'
 table has changed, that also takes handovers.json, which is looked for beside the genesis file. A proof of
 a chain that a restart has given up is refused, once that file has the restart: "tidewater handovers" fetches it.
+One that the restart may have kept or undone is "unproven", and a party to it must ask a node again.
 
 A receipt is a JSON file or the compact form that the API gives; - reads standard input.
 A file may hold many, one to a line, as "tidewater submit --receipts FILE.jsonl" writes them.
 What "tidewater authorisation" saves is verified likewise, with its signatures, and so is what
 "positions", "statement" or "holders" saves with --proof: that each row is true, and that none is missing.
 
-The exit status is 1 if any does not verify. It is 4 if all do, but one has a warning: its validators have retired, or it is a
-statement with a row that is known to be wrong. A genuine receipt may be of a refusal: read its outcome.`,
+The exit status is 1 if any does not verify. It is 4 if all do, but one has a warning: its validators have retired, it is
+older than a restart can vouch for, or it is a statement with a row that is known to be wrong. A genuine receipt may be of a refusal: read its outcome.`,
 		Example: "  tidewater verify --genesis genesis.json T-1001.json",
 		Args:    cobra.MinimumNArgs(1),
 		RunE:    v.run,
@@ -75,7 +78,7 @@ func (v *verification) run(command *cobra.Command, paths []string) error {
 		return fmt.Errorf("%d of %d did not verify", v.failed, v.checked)
 	}
 	if v.quiet && !v.json {
-		fmt.Fprintf(command.OutOrStdout(), "%d verified\n", v.checked)
+		fmt.Fprintf(command.OutOrStdout(), "%d verified\n", v.checked-v.unlisted)
 	}
 	if v.unreliable > 0 {
 		return cli.WithStatus(cli.Unreliable, fmt.Errorf("%d of %d can't be relied on: see the warnings", v.unreliable, v.checked))
@@ -106,7 +109,9 @@ func (v *verification) handoversPath() string {
 
 func (v *verification) report(output io.Writer, name string, fields []receipt.Field, fault error) error {
 	v.checked++
-	if fault != nil {
+	if doubt, isUnproven := errors.AsType[*receipt.UnprovenError](fault); isUnproven && doubt.IsUnlisted {
+		v.unreliable, v.unlisted = v.unreliable+1, v.unlisted+1
+	} else if fault != nil {
 		v.failed++
 	} else if slices.ContainsFunc(fields, func(f receipt.Field) bool { return f.Name == "warning" }) {
 		v.unreliable++
@@ -248,6 +253,10 @@ func printVerdict(output io.Writer, path string, fields []receipt.Field, fault e
 	if isGivenUp {
 		verdict += ": given up"
 	}
+	isUnproven := errors.As(fault, new(*receipt.UnprovenError))
+	if isUnproven {
+		verdict += ": unproven"
+	}
 	if !asJSON {
 		fmt.Fprintf(output, "%s: %s\n", path, verdict)
 		return printFields(output, fields)
@@ -255,6 +264,9 @@ func printVerdict(output io.Writer, path string, fields []receipt.Field, fault e
 	object := map[string]any{"file": path, "verified": fault == nil}
 	if isGivenUp {
 		object["given_up"] = true
+	}
+	if isUnproven {
+		object["unproven"] = true
 	}
 	for _, field := range fields {
 		if earlier, has := object["warning"]; has && field.Name == "warning" {

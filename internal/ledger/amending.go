@@ -117,3 +117,14 @@ func decodeAmendments(d *codec.Decoder) *amendments.Pending {
 	}
 	return pending
 }
+
+// Barred returns the operators, of the epoch in force or of the next, whose approvals the ledger refuses.
+func (m *Membership) Barred() (barred epoch.BarredOperators) {
+	members := m.present()
+	for _, operator := range slices.Concat(m.amendments.Epoch.Operators, m.amendments.Base().Operators) {
+		if !barred.Has(operator) && (!members.IsPresentKey(operator.Member, operator.Key) || members.IsSuspended(operator.Member)) {
+			barred = append(barred, operator)
+		}
+	}
+	return barred
+}

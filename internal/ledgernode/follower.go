@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/link/timeline"
 	"github.com/tidewater-clearing/tidewater/internal/machine/job"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
@@ -41,8 +42,10 @@ type Host interface {
 // to execute and which are final, and answers the validator's questions. The validator's votes never wait for the
 // follower, so the follower may fall behind.
 type follower struct {
-	host   Host
-	forest *forest.Forest
+	// toldBarred is as in the last link.Barred.
+	toldBarred epoch.BarredOperators
+	host       Host
+	forest     *forest.Forest
 	// path is the blocks from the final block to the tip. It is worked out again if moved is set.
 	path  forest.Path
 	moved bool
@@ -84,6 +87,15 @@ func (n *Node) startFollowing() {
 func (n *Node) reportProgress() {
 	n.report(link.Progress{Final: n.final, Isolated: n.isIsolated(), Repairing: n.mayLackHistory()})
 	n.reportReach()
+	n.reportBarred()
+}
+
+// reportBarred tells the validator, which takes no restart that rests on such an operator.
+func (n *Node) reportBarred() {
+	if barred := n.replica.Membership().Barred(); !slices.Equal(barred, n.toldBarred) {
+		n.toldBarred = barred
+		n.report(link.Barred{Operators: barred})
+	}
 }
 
 func (n *Node) report(report link.Report) {

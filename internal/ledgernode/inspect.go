@@ -23,6 +23,8 @@ type Holdings struct {
 	// Change is proposed or running after Final, or nil. IsStarted says that it is running.
 	Change    *epoch.Change
 	IsStarted bool
+	// Barred are the operators whose word it no longer takes.
+	Barred epoch.BarredOperators
 }
 
 // Inspect opens the ledger of a node that is stopped, just as a start would, and returns at most so many of its headers.
@@ -40,7 +42,7 @@ func Inspect(config Config, heights int) (held Holdings, err error) {
 		return held, err
 	}
 	succession := n.replica.Succession()
-	held = Holdings{n.replica.Final(), []chain.Header{n.replica.Final().Header}, n.store.Descendants(), n.store.PendingBatches(), succession.Change, succession.Started}
+	held = Holdings{n.replica.Final(), []chain.Header{n.replica.Final().Header}, n.store.Descendants(), n.store.PendingBatches(), succession.Change, succession.Started, n.replica.Membership().Barred()}
 	for last := held.Final.Header; len(held.Headers) < heights && last.Height > n.network.Origin.Height+1; {
 		parent, err := n.store.Block(last.Height - 1)
 		if err != nil || parent.Hash() != last.Parent {

@@ -289,6 +289,7 @@ func (n *Node) start(now time.Time) {
 	})
 	n.applyRoster(now)
 	n.startFollowing()
+	n.reportBarred()
 }
 
 // seedFor derives a seed for one part of the node. That seed reveals nothing about the other parts' seeds.

@@ -62,4 +62,5 @@ func (n *Node) takeOver() {
 		n.unlinked[relay] = relay != n.self
 	}
 	n.startFollowing()
+	n.reportBarred()
 }

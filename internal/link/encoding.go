@@ -47,6 +47,7 @@ const (
 	recalledKind
 	reachKind
 	buildKind
+	barredKind
 )
 
 // These are far more than any reason or address takes.
@@ -147,6 +148,8 @@ func AppendReport(out []byte, report Report) []byte {
 		return r.Relays.Append(append(out, reachKind))
 	case Build:
 		return binary.AppendUvarint(wire.AppendBool(wire.AppendBytes(append(out, buildKind), r.Name), r.IsFirst), r.Approval)
+	case Barred:
+		return r.Operators.Append(append(out, barredKind))
 	case Recalled:
 		return r.Block.Append(append(out, recalledKind))
 	case Pong:
@@ -179,6 +182,8 @@ func ReadReport(r *wire.Reader) Report {
 		return Reach{Relays: stake.ReadSet(r)}
 	case buildKind:
 		return Build{epoch.Build{Name: string(r.Bytes(epoch.MaxBuildName)), IsFirst: r.Bool(), Approval: r.Uvarint()}}
+	case barredKind:
+		return Barred{epoch.ReadBarredOperators(r)}
 	case recalledKind:
 		return Recalled{Block: chain.ReadBlock(r)}
 	case pongKind:

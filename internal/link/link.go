@@ -29,6 +29,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/rule"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
@@ -89,6 +90,9 @@ type Reach struct{ Relays stake.Set }
 
 // Build says what the ledger node runs. It follows a Progress that is Fresh, and so comes before any results.
 type Build struct{ epoch.Build }
+
+// Barred names the operators whose word the ledger no longer takes. It is sent when that changes, and a new link begins with none.
+type Barred struct{ Operators epoch.BarredOperators }
 
 // Executed gives what executing a block did.
 type Executed struct {
@@ -170,6 +174,7 @@ func (Want) report()          {}
 func (Recalled) report()      {}
 func (Reach) report()         {}
 func (Build) report()         {}
+func (Barred) report()        {}
 func (Pong) report()          {}
 func (Forked) report()        {}
 func (ObserverNonce) report() {}
@@ -181,6 +186,8 @@ func IsKnownIn(version uint32, report Report) bool {
 	switch report.(type) {
 	case Reach, Recalled, Build:
 		return version >= genesis.Version4
+	case Barred:
+		return rule.LedgersNameBarredOperators.HoldsIn(version)
 	}
 	return true
 }

@@ -4,8 +4,10 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"log/slog"
 
 	"github.com/tidewater-clearing/tidewater/internal/node/config"
+	"github.com/tidewater-clearing/tidewater/internal/p2p/roster"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/restart"
@@ -32,7 +34,7 @@ func Halt(home config.Home, origin *epoch.History, heights int) (report *restart
 		held, err := InspectLedger(home, history, heights)
 		if err == nil {
 			report.AddLedger(held.Final, held.Headers, held.Blocks, held.Batches, held.Change)
-			report.MayHaveOlder = len(held.Headers) == heights
+			report.MayHaveOlder, report.Barred = len(held.Headers) == heights, held.Barred
 		}
 		return err
 	})
@@ -42,10 +44,23 @@ func Halt(home config.Home, origin *epoch.History, heights int) (report *restart
 	return report, nil, nil
 }
 
-// InstallRestart is engine.Install for a stopped node's home.
+// InstallRestart is engine.Install for a stopped node's home. It refuses a restart that rests on an operator whom the node's
+// own ledger bars. A ledger that can't be opened has no say, and nor has one from well before the base, since a suspension may have ended.
 func InstallRestart(home config.Home, history *epoch.History, handovers []*epoch.Handover) error {
+	own := history.Fork()
+	if _, err := roster.ReadHandovers(disk.OS{}, home.Paths.Data, own, slog.New(slog.DiscardHandler)); err == nil && !home.IsObserver() {
+		held, err := InspectLedger(home, own, 1)
+		if err == nil && len(held.Barred) > 0 && held.Final.Height+usualLag >= handovers[len(handovers)-1].Header.Height {
+			if err := own.CheckSigners(handovers, held.Barred); err != nil {
+				return err
+			}
+		}
+	}
 	return engine.Install(disk.OS{}, home.Paths.Data, history, handovers)
 }
+
+// usualLag is well over the heights by which a running ledger is behind the best ratified block.
+const usualLag = 64
 
 // OverrideRecord is engine.OverrideRecord for a stopped validator's home. No command offers it.
 func OverrideRecord(home config.Home) error { return engine.OverrideRecord(disk.OS{}, home.Paths.Data) }

@@ -56,9 +56,14 @@ func (s *Survey) Draft(options Options) (handovers []*epoch.Handover, losses []L
 	if handovers, terms.Started, err = s.handoversTo(base, history); err != nil {
 		return nil, nil, err
 	}
+	whole := history
 	if history, err = follow(s.origin, handovers); err != nil {
 		return nil, nil, err
 	}
+	if from := history.Latest(); hasOtherKeys(from, whole.Latest()) {
+		terms.Dropped = whole.Handovers(from.Number, math.MaxInt)
+	}
+	s.ledgers = ledgers
 	restart := epoch.NewRestart(s.nextNumber(base), history.Latest().ID, terms)
 	s.addHalts(terms, history)
 	if err := s.setStakes(restart.Change, history.Latest(), options); err != nil {
@@ -67,7 +72,29 @@ func (s *Survey) Draft(options Options) (handovers []*epoch.Handover, losses []L
 	if err := cmp.Or(history.VerifyUnsigned(restart), history.Recall(restart)); err != nil {
 		return nil, nil, err
 	}
+	if _, err := epoch.DecodeHandover(restart.Append(nil)); err != nil {
+		return nil, nil, fmt.Errorf("with %d kept blocks and %d later handovers it is too large: find a newer ledger, or halt with fewer --heights: %w", len(terms.Kept), len(terms.Dropped), err)
+	}
 	return append(handovers, restart), losses, s.checkTable(history, ledgers)
+}
+
+// Barred returns the operators who may not sign the restart that Draft has returned, as the ledgers that it goes on from say.
+func (s *Survey) Barred() (barred epoch.BarredOperators) {
+	for _, ledger := range s.ledgers {
+		barred = append(barred, slices.DeleteFunc(slices.Clone(ledger.Barred), barred.Has)...)
+	}
+	return barred
+}
+
+// hasOtherKeys reports whether a later epoch has other operators, or validators that differ in more than their stakes.
+func hasOtherKeys(from, later *epoch.Epoch) bool {
+	return !haveSameOperators(from, later) || !slices.EqualFunc(from.Validators, later.Validators, func(a, b epoch.Validator) bool {
+		return a.VoteKey == b.VoteKey && a.NetworkKey == b.NetworkKey && a.Addresses == b.Addresses && a.Convicted == b.Convicted
+	})
+}
+
+func haveSameOperators(a, b *epoch.Epoch) bool {
+	return a.Threshold == b.Threshold && slices.Equal(a.Operators, b.Operators)
 }
 
 // chooseHistory returns the handovers of the chain to keep. Those of all sources must lie on one line, unless a report is named.
@@ -118,7 +145,10 @@ func (s *Survey) declare(terms *epoch.Restart, network *chain.Network, options O
 		hash, _ := kept.at(height)
 		terms.Kept = append(terms.Kept, hash)
 	}
-	for _, loss := range losses[:min(len(losses), epoch.MaxLost)] {
+	if common > network.Origin.Height && slices.ContainsFunc(losses, func(loss Loss) bool { return !loss.isTraced }) {
+		terms.Lost = append(terms.Lost, epoch.LostBlock{Height: common}) // See IsTraced.
+	}
+	for _, loss := range losses[:min(len(losses), epoch.MaxLost-len(terms.Lost))] {
 		terms.Lost = append(terms.Lost, loss.LostBlock)
 	}
 	return losses, nil

@@ -9,6 +9,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/strictjson"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
 
 // A File is a restart as it goes from operator to operator, and then to the nodes.
@@ -18,6 +19,8 @@ type File struct {
 	Ancestry  *Ancestry
 	// SignAfter is when the desks' time to show receipts ends.
 	SignAfter time.Time
+	// Barred may not sign. That is the drafter's word, so each node that has a ledger checks it again.
+	Barred epoch.BarredOperators
 }
 
 const fileFormat = "tidewater restart 1"
@@ -28,6 +31,7 @@ type restartFile struct {
 	SignAfter int64           `json:"sign_after_ms"`
 	Handovers []genesis.Bytes `json:"handovers"`
 	Ancestry  genesis.Bytes   `json:"ancestry"`
+	Barred    genesis.Bytes   `json:"barred,omitempty"`
 }
 
 // Restart returns the last handover.
@@ -38,6 +42,9 @@ func (f *File) Marshal(chainID chain.Hash) []byte {
 	file := restartFile{Format: fileFormat, ChainID: chainID, SignAfter: f.SignAfter.UnixMilli(), Ancestry: f.Ancestry.append(nil)}
 	for _, handover := range f.Handovers {
 		file.Handovers = append(file.Handovers, handover.Append(nil))
+	}
+	if len(f.Barred) > 0 {
+		file.Barred = f.Barred.Append(nil)
 	}
 	return marshal(file)
 }
@@ -56,6 +63,11 @@ func ParseFile(text []byte, chainID chain.Hash) (*File, error) {
 		return nil, fmt.Errorf("ancestry: %w", err)
 	}
 	parsed := &File{Ancestry: ancestry, SignAfter: time.UnixMilli(file.SignAfter)}
+	if r := wire.NewReader(file.Barred); r.Remaining() > 0 {
+		if parsed.Barred = epoch.ReadBarredOperators(r); r.Finish() != nil {
+			return nil, fmt.Errorf("barred: %w", r.Finish())
+		}
+	}
 	for i, encoded := range file.Handovers {
 		handover, err := epoch.DecodeHandover(encoded)
 		if err != nil {
@@ -106,11 +118,23 @@ func Describe(restart *epoch.Handover, from, next *epoch.Epoch) (lines []string)
 	if len(terms.Kept) > 0 {
 		say("It gives up any other chain that has parted from this one after height %d.", terms.Common())
 	}
+	if !terms.IsTraced() && terms.Common() > 0 {
+		say("It can't tell the chains apart up to height %d, so no verifier will pass a receipt from there until its party has asked for it again.", terms.Common())
+	}
 	for _, lost := range terms.Lost {
-		say("It declares block %v of height %d lost, with its receipts.", lost.Block, lost.Height)
+		if lost.Height > terms.Common() {
+			say("It declares block %v of height %d lost, with its receipts.", lost.Block, lost.Height)
+		}
+	}
+	last, _ := from.LastBefore(terms) // next was made from it.
+	if last != from {
+		say("It keeps the validators of epoch %d, with their keys, stakes and addresses, and the operators of that epoch sign it.", last.Number)
+	}
+	if !haveSameOperators(from, last) {
+		say("The members %v will be the operators again, with their keys of epoch %d.", next.OperatorMembers(), from.Number)
 	}
 	for _, step := range restart.Change.Steps() {
-		for _, line := range step.Describe(from) {
+		for _, line := range step.Describe(last) {
 			say("It will %s.", line)
 		}
 	}

@@ -43,6 +43,8 @@ type Report struct {
 	Batches []chain.Hash
 	// Change is the one that its ledger has proposed or started, or nil.
 	Change *epoch.Change
+	// Barred are the operators whose word its ledger no longer takes.
+	Barred epoch.BarredOperators
 }
 
 // AddLedger adds what a ledger holds. final is zero if there is none.
@@ -86,7 +88,10 @@ func (r *Report) Marshal(chainID chain.Hash) []byte {
 	out = appendOptional(out, r.Fork, (*chain.Fork).Append)
 	out = appendList(out, r.Ledger, func(header chain.Header, out []byte) []byte { return header.Append(out) })
 	out = chain.AppendHashes(appendList(wire.AppendBool(out, r.MayHaveOlder), r.Blocks, (*chain.Block).Append), r.Batches)
-	return marshal(reportFile{reportFormat, chainID, appendOptional(out, r.Change, (*epoch.Change).Append)})
+	if out = appendOptional(out, r.Change, (*epoch.Change).Append); len(r.Barred) > 0 {
+		out = r.Barred.Append(out)
+	}
+	return marshal(reportFile{reportFormat, chainID, out})
 }
 
 // ParseReport reads what Marshal wrote. It checks no signature.
@@ -107,6 +112,9 @@ func ParseReport(text []byte, chainID chain.Hash) (*Report, error) {
 	report.Tip, report.Proofs, report.Fork = chain.ReadOptional(r), readList(r, chain.ReadFinality), readOptional(r, chain.ReadFork)
 	report.Ledger, report.MayHaveOlder, report.Blocks = readList(r, chain.ReadHeader), r.Bool(), readList(r, chain.ReadBlock)
 	report.Batches, report.Change = chain.ReadHashes(r, math.MaxInt), readOptional(r, epoch.ReadChange)
+	if r.Remaining() > 0 {
+		report.Barred = epoch.ReadBarredOperators(r)
+	}
 	if err := r.Finish(); err != nil {
 		return nil, fmt.Errorf("it is damaged: %w", err)
 	}

@@ -123,3 +123,24 @@ func TestARestartNamesTheCanariesThatItOusts(t *testing.T) {
 		t.Errorf("it says:\n%s", text)
 	}
 }
+
+// Bug 1491. A desk's receipt is above the base, and the headers between the two may be known or not.
+func TestADraftSaysWhetherItHasTracedTheLostChain(t *testing.T) {
+	w := newWorld(t)
+	kept := w.grow(nil, 20, 0)
+	for name, c := range map[string]struct {
+		lost     []*chain.Block
+		heights  int
+		isTraced bool
+	}{
+		"the receipt follows the base":         {w.grow(kept, 22, 0), 4, true},
+		"the chains parted below the list":     {w.grow(kept[:5], 30, 1), 4, false},
+		"the list reaches back to the genesis": {w.grow(kept[:5], 30, 1), 100, true},
+	} {
+		survey := w.survey(kept, c.heights)
+		survey.AddReceipt("desk", w.lastFinal(c.lost).Finality, nil)
+		if handovers, _, err := survey.Draft(Options{DeclareLoss: true}); err != nil || handovers[0].Change.Restart.IsTraced() != c.isTraced {
+			t.Errorf("%s: it says otherwise (%v)", name, err)
+		}
+	}
+}

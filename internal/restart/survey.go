@@ -19,6 +19,8 @@ type Survey struct {
 	headers map[chain.Hash]chain.Header
 	changes map[chain.Hash]*epoch.Change
 	lines   map[chain.Hash]*epoch.History
+	// ledgers are the sources from which the last draft's base is reached.
+	ledgers []*source
 }
 
 // A source is a validator's report, or a desk's receipt with the desk's handovers.

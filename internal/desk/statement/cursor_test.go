@@ -95,3 +95,12 @@ func TestAnExportThatFollowsStopsIfItsNodeComesBackOnAnotherFork(t *testing.T) {
 		t.Errorf("it omits the movement \"kept\": %v", err)
 	}
 }
+
+// Bug 1492.
+func TestAStaleExportDoesNotCallACursorGivenUpThatItsNodeHasYetToReach(t *testing.T) {
+	exported := must.Get(forkWith(t, "first", "second").export(Export{}))
+	_, err := forkWith(t, "first").export(Export{After: &exported[len(exported)-1].ID})
+	if !errors.Is(err, client.ErrStale) || errors.Is(err, ErrGivenUp) {
+		t.Error(err)
+	}
+}

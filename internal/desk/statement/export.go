@@ -74,7 +74,9 @@ func (e Export) Events(ctx context.Context, c *client.Client, signer instruction
 	var last *receipt.FeedPage // with entries
 	errShort := fmt.Errorf("the history does not reach movement %v: %w", after, ErrGivenUp)
 	began := milliseconds(time.Now())
+	var head *receipt.Block
 	err := c.Feed(ctx, signer, request, func(page *receipt.FeedPage) error {
+		head = page.Head
 		if last != nil && page.Before != last.After {
 			return fmt.Errorf("the history no longer goes on from the last row printed: %w", ErrGivenUp)
 		} else if len(page.Entries) > 0 {
@@ -108,8 +110,11 @@ func (e Export) Events(ctx context.Context, c *client.Client, signer instruction
 		}
 		return flush(page)
 	})
-	if err == nil && !found {
-		return errShort
+	switch {
+	case err != nil || found:
+		return err
+	case head == nil || !c.IsFresh(head, time.UnixMilli(int64(began))): // The rest may be in blocks that the node has yet to get.
+		return fmt.Errorf("%w: the newest block in reach comes before movement %v, so nothing can be said of what follows that", client.ErrStale, after)
 	}
-	return err
+	return errShort
 }

@@ -1,6 +1,7 @@
 package statement
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -94,7 +95,7 @@ func Verify(verifier *receipt.Verifier, data []byte) (*AccountStatement, error) 
 		var err error
 		s, err = file.Proof.draw(verifier, file.Member, file.Period, asAtFirst)
 		if err != nil {
-			return nil, err
+			return nil, file.Period.judge(verifier, err)
 		}
 		if s.isIn(data) || s.asInRelease03().isIn(data) || s.asInRelease03().withFewerTerms().isIn(data) {
 			s.HasOldFaults = asAtFirst
@@ -102,6 +103,18 @@ func Verify(verifier *receipt.Verifier, data []byte) (*AccountStatement, error) 
 		}
 	}
 	return nil, fmt.Errorf("the file says other things than its proof, which is of member %d", s.Member)
+}
+
+// judge corrects the verdict on a statement whose proof is given up. If the period had ended by the restart's base, it may be
+// only the later block that is lost.
+func (p Period) judge(verifier *receipt.Verifier, verdict error) error {
+	lost, isGivenUp := errors.AsType[*receipt.GivenUpError](verdict)
+	for _, cut := range verifier.History().Cuts() {
+		if isGivenUp && cut.Epoch == lost.Epoch && (p.LastHeight != 0 && p.LastHeight <= min(lost.Base, lost.Height-1) || !p.Until.IsZero() && milliseconds(p.Until) <= cut.Base.Time) {
+			return &receipt.UnprovenError{Restart: lost.Restart, Height: cmp.Or(p.LastHeight, min(lost.Base, lost.Height))}
+		}
+	}
+	return verdict
 }
 
 func (s *AccountStatement) isIn(file []byte) bool {

@@ -68,7 +68,7 @@ func (j *judge) learn(p *process) {
 		}
 		j.handedOver(j.history.Latest())
 	}
-	if theirs := p.history.Latest(); theirs != p.checkedEpoch {
+	if theirs := p.history.Latest(); theirs != p.checkedEpoch && !j.lacksRestart(p) {
 		p.checkedEpoch = theirs
 		if ours, found := j.history.Epoch(theirs.Number); !found || ours.ID != theirs.ID {
 			j.fail("%v has an epoch %d that the others don't", p, theirs.Number)
@@ -76,6 +76,9 @@ func (j *judge) learn(p *process) {
 	}
 	j.meter.Spent = spent
 }
+
+// lacksRestart reports whether a process has yet to hear of the last restart, and so may go by what that has given up.
+func (j *judge) lacksRestart(p *process) bool { return len(p.history.Cuts()) < len(j.history.Cuts()) }
 
 // maxHandovers is more than any run has.
 const maxHandovers = 1000

@@ -21,16 +21,17 @@ import (
 )
 
 // report is "tidewater restart halt" on one of a stopped machine's disks.
-func (m *machine) report(files disk.FS) *restart.Report {
+func (m *machine) report(files disk.FS, heights int) *restart.Report {
 	w, history := m.world, m.world.founded.Fork()
 	report := must.Get(engine.Halt(files, dataDirectory, history, m.keys, chain.Nonce{1, byte(m.index), byte(w.random.Uint32())}))
 	must.Do(report.OpenLedger(w.founded, func(history *epoch.History) error {
 		held, err := ledgernode.Inspect(ledgernode.Config{
 			History: history, Versions: m.versions(), Files: files, Data: ledgerDirectory, Opening: openingPath, Store: m.storeOptions, Limits: w.limits,
 			NewVerifier: w.newVerifier, Log: slog.New(slog.DiscardHandler),
-		}, 2000)
+		}, heights)
 		if err == nil {
 			report.AddLedger(held.Final, held.Headers, held.Blocks, held.Batches, held.Change)
+			report.Barred = held.Barred
 		}
 		return err
 	}))
@@ -47,15 +48,19 @@ type restarting struct {
 
 // halt stops the survivors, and takes their reports. The liars among them report from their backups, and so hide their later votes.
 func (w *world) halt(survivors []*machine, liars ...*machine) *restarting {
+	return w.haltListing(2000, survivors, liars...)
+}
+
+func (w *world) haltListing(heights int, survivors []*machine, liars ...*machine) *restarting {
 	r := &restarting{world: w, survey: restart.NewSurvey(w.founded.Fork()), survivors: survivors}
 	for _, m := range survivors {
 		r.releases = append(r.releases, m.holdDown())
 	}
 	w.current = &process{machine: survivors[0]}
 	for _, m := range survivors {
-		report := m.report(m.disk)
+		report := m.report(m.disk, heights)
 		if slices.Contains(liars, m) {
-			report = m.report(m.backup)
+			report = m.report(m.backup, heights)
 		}
 		r.survey.AddReport(m.name, report)
 	}
@@ -75,10 +80,10 @@ func (r *restarting) finish(t *testing.T, options restart.Options) *epoch.Handov
 	must.Succeed(t, err)
 	signed := handovers[len(handovers)-1]
 	file := restart.File{Handovers: handovers, Ancestry: must.Get(r.survey.Prove(handovers))}
-	_, _, err = must.Get(restart.ParseFile(file.Marshal(r.network.ID), r.network.ID)).Check(r.founded)
+	from, _, err := must.Get(restart.ParseFile(file.Marshal(r.network.ID), r.network.ID)).Check(r.founded)
 	must.Succeed(t, err)
-	for _, member := range operatorMembers {
-		must.Do(signed.Change.Approve(r.network.ID, member, spareSecret))
+	for _, operator := range must.Get(from.LastBefore(signed.Change.Restart)).Operators {
+		must.Do(signed.Change.Approve(r.network.ID, operator.Member, secretOf(operator)))
 	}
 	must.Succeed(t, engine.Install(r.survivors[0].disk, dataDirectory, r.founded.Fork(), handovers))
 	r.judge.takeRestart(t, handovers)

@@ -16,6 +16,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
 	"github.com/tidewater-clearing/tidewater/internal/storage/objects"
 	"github.com/tidewater-clearing/tidewater/internal/testkit"
@@ -225,5 +226,24 @@ func TestAnArchiveThatHasMissedARestartLeavesTheBucketAlone(t *testing.T) {
 	})
 	if unaware.losePower(); !errors.Is(unaware.keeper.Settle(), errMissedRestart) {
 		t.Errorf("its status is %+v", unaware.keeper.Status())
+	}
+}
+
+// Bug 1495. Release 0.3 had only the base's operators sign, and each owner then installed the restart.
+func TestTheBucketGivesARestartThatDropsAChangeOfOperators(t *testing.T) {
+	t.Parallel()
+	w := newRestartable(t, 8)
+	a, founded, from := w.newArchive(w.bucket), w.History.Fork(), w.History.Latest()
+	w.grow(4, a)
+	successor := epoch.Operator{Member: 2, Key: genesis.Key(ledgertest.Key(2, 0))}
+	former := []instruction.Signer{ledgertest.Signer(0, 0), ledgertest.Signer(1, 0)}[:from.Threshold]
+	w.Change(100, w.Approve(&epoch.SetOperators{Operators: []epoch.Operator{successor}, Threshold: 1}, former...))
+	a.settle()
+	restart := w.SignRestart(from, &epoch.Restart{Base: w.blocks[3].final.Header}, former...)
+	must.Succeed(t, w.History.TakeRestart([]*epoch.Handover{restart}))
+	a.settle()
+	must.Succeed(t, Open(t.Context(), w.bucket, founded.First(), w.key).LearnHandovers())
+	if founded.Latest().ID != restart.Change.Hash() {
+		t.Errorf("it gives epoch %d", founded.Latest().Number)
 	}
 }

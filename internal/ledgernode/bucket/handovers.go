@@ -74,14 +74,12 @@ func (b *Bucket) extendHistory(history *epoch.History) error {
 	for _, handover := range all {
 		if handover.Change.Restart == nil {
 			_ = history.Extend(handover)
-		} else if line := lineTo(handover, all); isSoundRestart(history.FindRestart(line)) {
-			_ = history.TakeRestart(line)
+		} else { // Only an archive that had taken the restart can have put it here, so it counts whichever operators signed it.
+			_ = history.TakeRestart(lineTo(handover, all))
 		}
 	}
 	return nil
 }
-
-func isSoundRestart(found *epoch.Handover, err error) bool { return found != nil && err == nil }
 
 // lineTo returns a handover after those that lead to it, from a list that is in order and may have rivals.
 func lineTo(last *epoch.Handover, all []*epoch.Handover) []*epoch.Handover {

@@ -14,7 +14,8 @@ import (
 
 // A restart may give up blocks that a store has as final: those of the other chain of a fork, or those beyond the last that
 // any survivor had. The store must then go back before a replica is opened on it. It keeps the blocks and checkpoints that
-// both chains share, and so ends up as an old backup of the kept chain would be.
+// both chains share, and so ends up as an old backup of the kept chain would be. A block whose proof no longer verifies goes
+// too, and is fetched again.
 
 // RetreatFor returns how far a store must go back, if it has a block or a checkpoint that a restart has given up.
 func RetreatFor(s *store.Store, network *chain.Network) (_ store.Retreat, isNeeded bool, _ error) {
@@ -62,7 +63,7 @@ func lastKept(s *store.Store, network *chain.Network) (uint64, error) {
 		} else if height > s.Height() { // The log has gone back already, or has yet to skip to it.
 			return min(kept, s.Height()), nil
 		}
-		return common, nil
+		return min(common, height-1), nil
 	}
 	return kept, nil
 }
@@ -79,15 +80,18 @@ func isGivenUp(s *store.Store, network *chain.Network, checkpoint uint64) bool {
 // met none that is given up.
 func keptBelow(s *store.Store, network *chain.Network, height, common uint64) (uint64, error) {
 	hasMetOne, gaps := false, s.Gaps()
-	for ; height > common && height >= s.Oldest(); height-- {
+	for ; height > network.Origin.Height && height >= s.Oldest(); height-- {
 		if at := slices.IndexFunc(gaps, func(gap store.Gap) bool { return gap.First <= height && height <= gap.Last }); at >= 0 {
+			if height <= common {
+				break
+			}
 			height = max(gaps[at].First, common+1)
 			continue
 		}
 		block, err := s.Block(height)
 		if err != nil && !store.IsGap(err) && !errors.Is(err, store.ErrPruned) {
 			return 0, err
-		} else if err == nil && block.Finality.IsKept(network) {
+		} else if err == nil && block.Finality.IsKept(network) || err != nil && height <= common {
 			break
 		}
 		hasMetOne = hasMetOne || err == nil

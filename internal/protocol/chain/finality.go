@@ -62,9 +62,10 @@ func (f *Finality) Verify(network *Network) error {
 	if err := f.verifyShape(network); err != nil {
 		return err
 	}
-	if !f.IsKept(network) {
+	if f.isGivenUp(network) {
 		return fmt.Errorf("the block of height %d: %w", f.Header().Height, ErrGivenUp)
 	}
+	f = f.asRestarted(network)
 	for i := range f.Headers {
 		// Every header is checked with the final block's time, since that is the only time that the proof is shown for.
 		if err := network.verifyTerm(f.Headers[i].Electorate, f.Headers[i].Height, f.Header().Time); err != nil {
@@ -80,12 +81,6 @@ func (f *Finality) Verify(network *Network) error {
 		}
 	}
 	return network.verifyCertificate(f.Seal, (*Network).Threshold)
-}
-
-// IsKept reports whether no restart has given up the final block, or the closing block that has its results. Any other
-// header only bears witness, so the proof stands without it.
-func (f *Finality) IsKept(network *Network) bool {
-	return network.Keeps(f.Header()) && (IsClosing(f.Header().Height) || network.Keeps(&f.Headers[1]))
 }
 
 func (f *Finality) verifyShape(network *Network) error {

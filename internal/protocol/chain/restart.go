@@ -94,6 +94,7 @@ func (n *Network) hasVotedAfter(parent *Header, electorate Electorate) bool {
 // RestsOn returns the latest epoch on whose word a verified proof rests. That may be later than its block's: a new table can
 // seal an old block, and a restart vouches for its own base, with the results in it.
 func (f *Finality) RestsOn(network *Network) uint32 {
+	f = f.asRestarted(network)
 	latest := f.Headers[len(f.Headers)-1].Electorate.Epoch()
 	for _, certificate := range []*Certificate{f.Validation, f.Seal} {
 		if cut := network.vouching(certificate); cut != nil {

@@ -18,6 +18,8 @@ const (
 	MaxKept = 60_000
 	// MaxLost bounds the blocks that a restart declares lost.
 	MaxLost = 1024
+	// MaxDropped bounds the handovers that a restart carries.
+	MaxDropped = 4096
 	// MaxRestartSize bounds a restart's encoding. It may not fit in a message of consensus, and travels in introductions.
 	MaxRestartSize = 2560 << 10
 )
@@ -40,6 +42,9 @@ type Restart struct {
 	// restart was signed, so that record has all its votes from the restart on.
 	Nonces []chain.Nonce
 	Halts  []Halts
+	// Dropped are the handovers that followed the base, if they changed keys, validators or operators. The keys of the base's
+	// time may be gone, or stolen. So the last of them gives the new table its rows, and names the operators who sign.
+	Dropped []*Handover
 	// Approvals are the operators' signatures. They are no part of the restart's id, so any sufficient ones make the same epoch.
 	Approvals []Approval
 }
@@ -57,6 +62,14 @@ func NewRestart(number uint32, from Hash, restart *Restart) *Handover {
 
 func (r *Restart) cut(number uint32) *chain.Cut {
 	return &chain.Cut{Epoch: number, Base: r.Base, Kept: r.Kept}
+}
+
+// IsTraced reports whether the chains that the restart gives up are known to share all blocks up to the common height. If they
+// are not, the list of kept blocks only ends where the reports did, and Lost has the common height itself. Release 0.3 didn't
+// say so, and its reports listed 2,000 blocks, so no list of that length is taken to be traced either.
+func (r *Restart) IsTraced() bool {
+	const longestTraced = 1998
+	return len(r.Lost) == 0 || len(r.Kept) <= longestTraced && !slices.ContainsFunc(r.Lost, func(lost LostBlock) bool { return lost.Height <= r.Common() })
 }
 
 // Common is chain.Cut.Common.
@@ -99,12 +112,27 @@ func (c *Change) restartID() Hash {
 	return sha256.Sum256(c.Restart.appendTerms(binary.BigEndian.AppendUint64(out, c.Restart.Time)))
 }
 
-// VerifyApprovals checks that enough of this epoch's operators have signed a restart, and nobody else.
+// LastBefore returns the last epoch that a restart of this one knows of: this one, or that of the last handover in Dropped.
+// Its operators sign the restart. It checks no signature: History.VerifyUnsigned does.
+func (e *Epoch) LastBefore(restart *Restart) (last *Epoch, err error) {
+	last = e
+	for _, handover := range restart.Dropped {
+		if last, err = last.Redo(handover.Change); err != nil {
+			return nil, err
+		}
+	}
+	return last, nil
+}
+
+// VerifyApprovals checks that enough operators have signed a restart of this epoch, and nobody else.
 func (e *Epoch) VerifyApprovals(restart *Change) error {
-	if len(e.Operators) == 0 {
+	last, err := e.LastBefore(restart.Restart)
+	if err != nil {
+		return err
+	} else if len(last.Operators) == 0 {
 		return fmt.Errorf("%w: this chain has no operators", ErrTooFewSignatures)
 	}
-	return verifyApprovals(restart.Restart.Approvals, restart.restartMessage(e.Chain), e.Operators, int(e.Threshold))
+	return verifyApprovals(restart.Restart.Approvals, restart.restartMessage(e.Chain), last.Operators, int(last.Threshold))
 }
 
 // isBackedBy reports whether enough of this epoch's operators are among those who have signed a restart.
@@ -133,15 +161,23 @@ func (e *Epoch) Restart(scheme chain.Scheme, change *Change) (next, started *Epo
 		}
 		last = started
 	}
+	latest, err := e.LastBefore(r)
 	switch {
-	case change.Number <= last.Number || change.Number > chain.MaxEpoch:
-		return nil, nil, fmt.Errorf("its number does not follow %d", last.Number)
+	case err != nil:
+		return nil, nil, err
+	case change.Number <= max(last.Number, latest.Number) || change.Number > chain.MaxEpoch:
+		return nil, nil, fmt.Errorf("its number does not follow %d", max(last.Number, latest.Number))
+	case started != nil && len(r.Dropped) > 0 && r.Dropped[0].Change.Hash() != started.ID:
+		return nil, nil, errors.New("the handovers that it drops don't begin with the change that it completes")
 	case !chain.IsClosing(r.Base.Height) || r.Base.Contents != chain.ContentsHash(nil) || uint64(len(r.Kept)) >= r.Base.Height:
 		return nil, nil, errors.New("its base is no closing block, or has fewer ancestors than it keeps")
 	case r.Base.Next > chain.Alone(e.Number) && started == nil, started != nil && r.Base.Next != chain.Jointly(started.Number):
 		return nil, nil, fmt.Errorf("its base names %v, which it does not replace", r.Base.Next)
 	}
 	next = last.clone()
+	if len(r.Dropped) > 0 {
+		next.Validators, next.ApprovedRelays = slices.Clone(latest.Validators), latest.ApprovedRelays
+	}
 	next.Number, next.ID, next.Restarted, next.Upgrade, next.EarliestHeight = change.Number, change.Hash(), change.Number, false, 0
 	if next.Restarts++; e.Restarted == 0 || r.Common() < e.CommonHeight {
 		next.CommonHeight = r.Common()
@@ -166,7 +202,11 @@ func (r *Restart) appendTerms(out []byte) []byte {
 		out = r.Started.Append(out)
 	}
 	out = appendList(appendStakes(out, r.Stakes), r.Nonces, func(nonce *chain.Nonce, out []byte) []byte { return append(out, nonce[:]...) })
-	return appendList(out, r.Halts, (*Halts).append)
+	out = appendList(out, r.Halts, (*Halts).append)
+	if len(r.Dropped) == 0 {
+		return out
+	}
+	return appendList(out, r.Dropped, func(handover **Handover, out []byte) []byte { return (*handover).Append(out) })
 }
 
 func decodeRestart(data []byte) (*Restart, error) {
@@ -188,5 +228,13 @@ func decodeRestart(data []byte) (*Restart, error) {
 		return nonce
 	})
 	restart.Halts = readList(r, stake.MaxValidators, readHalts)
+	if r.Remaining() > 0 {
+		restart.Dropped = readList(r, MaxDropped, func(r *wire.Reader) *Handover {
+			return &Handover{ReadChange(r), chain.ReadHeader(r), chain.ReadCertificate(r)}
+		})
+		if len(restart.Dropped) == 0 {
+			r.Fail("an empty list of dropped handovers is left out")
+		}
+	}
 	return restart, errors.Join(outer.Finish(), r.Finish())
 }

@@ -82,6 +82,18 @@ func (h *History) FindRestart(list []*Handover) (*Handover, error) {
 	return restart, nil
 }
 
+// CheckSigners is BarredOperators.Check for the restart that FindRestart finds, if there is one.
+func (h *History) CheckSigners(list []*Handover, barred BarredOperators) error {
+	restart, trial, err := h.tryRestart(list)
+	if restart == nil || err != nil {
+		return err
+	}
+	number, _ := trial.numberOf(restart.Change.Base)
+	from, _ := trial.Epoch(number)
+	signers, _ := from.LastBefore(restart.Change.Restart) // The trial has done that.
+	return barred.Check(signers, restart.Change)
+}
+
 // TakeRestart adds the restart that FindRestart finds, with the handovers before it, and drops the handovers that it gives up.
 // It does so whichever operators have signed.
 func (h *History) TakeRestart(list []*Handover) error {
@@ -175,7 +187,7 @@ func (h *History) restart(handover *Handover, verify bool) (err error) {
 	return nil
 }
 
-// VerifyUnsigned checks the base and the Halts of a restart of the latest epoch, which the operators may have yet to sign.
+// VerifyUnsigned checks the base, the dropped handovers and the Halts of a restart of the latest epoch, which the operators may have yet to sign.
 func (h *History) VerifyUnsigned(handover *Handover) error {
 	restart, from := handover.Change.Restart, h.Latest()
 	if !slices.Equal(handover.Append(nil), NewRestart(handover.Change.Number, from.ID, restart).Append(nil)) {
@@ -185,6 +197,12 @@ func (h *History) VerifyUnsigned(handover *Handover) error {
 	for _, earlier := range h.Handovers(0, math.MaxInt) {
 		if earlier.Change.Restart == nil && earlier.Header.Height > restart.Base.Height+1 {
 			return fmt.Errorf("%w: its base is below the handover to epoch %d", ErrOutOfOrder, earlier.Change.Number)
+		}
+	}
+	onward := h.Fork()
+	for _, dropped := range restart.Dropped {
+		if err := onward.Extend(dropped); err != nil {
+			return err
 		}
 	}
 	table, err := h.alone(from)

@@ -54,3 +54,7 @@ const LocksTakeAllAccounts Rule = 5
 const InterestMovesNoBonds Rule = 5
 
 // Version 5: governance and restarts.
+
+// LedgersNameBarredOperators has a ledger node tell its validator which operators may sign no restart. It goes by the versions
+// that their two builds support, and not by the chain's.
+const LedgersNameBarredOperators Rule = 5

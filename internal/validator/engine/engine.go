@@ -124,6 +124,7 @@ type Engine struct {
 	stopped error
 	// restarting is set while it saves a restart, and does nothing else.
 	restarting bool
+	consent    consent
 	// roleChanges is as in Status.
 	roleChanges uint64
 	absences    absences

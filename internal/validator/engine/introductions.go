@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -140,7 +141,7 @@ func (e *Engine) Introduced(address string, answer []byte) {
 	in.unchecked++
 	var introduction roster.Introduction
 	var err error
-	history, known := e.config.History, max(e.core.Final, e.told.height)
+	history, known, barred := e.config.History, max(e.core.Final, e.told.height), e.consent.barred
 	e.config.Jobs.Start(job.Job{Lane: job.Table, Work: func() error {
 		introduction, err = roster.DecodeIntroduction(answer)
 		if err != nil {
@@ -151,13 +152,15 @@ func (e *Engine) Introduced(address string, answer []byte) {
 		if newest := introduction.Newest; newest != nil && (newest.Header().Height < known || newest.Header().Height == known && introduction.Change == nil) {
 			introduction.Newest = nil
 		}
-		err = introduction.Check(history)
+		if err = introduction.Check(history); errors.Is(err, epoch.ErrRestart) && len(barred) > 0 {
+			err = cmp.Or(history.CheckSigners(introduction.Handovers, barred), err)
+		}
 		return nil
 	}, Done: func(now time.Time) {
 		in.unchecked--
 		switch fork, forked := errors.AsType[*chain.Fork](err); {
 		case errors.Is(err, epoch.ErrRestart):
-			e.takeRestart(introduction.Handovers)
+			e.considerRestart(address, introduction.Handovers)
 		case e.alarm.fork != nil:
 			e.reviewFork()
 		case forked:

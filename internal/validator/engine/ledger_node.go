@@ -106,7 +106,13 @@ func (e *Engine) hear(now time.Time, reports ...link.Report) {
 	for _, report := range others {
 		switch report := report.(type) {
 		case link.Progress:
+			if report.Fresh {
+				e.consent.barred = nil
+			}
 			e.ledger.headway, e.ledger.isolated, e.ledger.repairing = e.ledger.headway+1, report.Isolated, report.Repairing
+			e.consent.ledgerFinal = report.Final
+		case link.Barred:
+			e.consent.barred = report.Operators
 		case link.Build:
 			e.ledger.build = report.Build
 		case link.Verdict:

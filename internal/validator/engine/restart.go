@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/machine/job"
@@ -34,7 +35,28 @@ func (e *Engine) lookForRestart(now time.Time, from stake.Index, message overlay
 	}
 }
 
-// takeRestart follows a restart that an introduction has proved. The validator stops, saves it, and is opened again, since
+// considerRestart takes a restart that an introduction has proved, unless that is for the validator's owner to decide.
+func (e *Engine) considerRestart(from string, handovers []*epoch.Handover) {
+	place := slices.IndexFunc(handovers, func(each *epoch.Handover) bool {
+		return each.Change.Restart != nil && !e.config.History.Knows(each.Change.Hash())
+	})
+	if place < 0 { // Another introduction has brought it meanwhile.
+		return
+	}
+	change, core := handovers[place].Change, &e.core
+	switch {
+	// One that has no record, and has yet to see the chain move, is new or restored. It has neither voted nor served a desk.
+	case e.alarm.fork != nil, core.Standing == consensus.Halted, core.Standing == consensus.WithoutRecord && core.NonceAt == 0:
+	case e.consent.refuses(change, e.final):
+		e.config.Log.Warn("a peer shows a restart that gives up final blocks, and this validator has not halted", "from", from, "restart", change.Hash())
+		return
+	case core.NonceAt != 0 && !core.Stalled && !e.idle: // If the restart is a true one, the chain is about to stall here.
+		return
+	}
+	e.takeRestart(handovers)
+}
+
+// takeRestart follows a restart. The validator stops, saves it, and is opened again, since
 // every part may hold something that is now given up.
 func (e *Engine) takeRestart(handovers []*epoch.Handover) {
 	if e.restarting {
@@ -91,8 +113,11 @@ func signHalt(report *restart.Report, latest *epoch.Epoch, keys []roster.Key, ha
 	report.Key = keys[len(keys)-1].Vote
 	self, found := roster.Epochs{Latest: latest}.Identify(keys)
 	for _, key := range keys {
-		if found && halt != nil && key.Vote == latest.Validators[self].VoteKey {
-			report.Key, report.Halt, report.Signature = key.Vote, halt, key.Signer.Sign(halt.Message(latest.Chain))
+		if !found || key.Vote != latest.Validators[self].VoteKey {
+			continue
+		}
+		if report.Key = key.Vote; halt != nil {
+			report.Halt, report.Signature = halt, key.Signer.Sign(halt.Message(latest.Chain))
 		}
 	}
 }

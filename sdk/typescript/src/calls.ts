@@ -121,7 +121,7 @@ export class Calls<Sent extends Copy> {
     const [{ ended, step }, proof] = [copy.order, status.receipt || status.stepReceipt];
     // The height has no proof, but a node that lies about it gains no more than by sending no step.
     if (ended || (step && status.stage === "STAGE_OPEN" && status.height === String(step.block.height))) return;
-    const receipt = proof ? this.nodes.verifier.verify(fromBase64(proof)) : shared?.();
+    const receipt = proof ? this.nodes.verifier.verifyCompact(fromBase64(proof)) : shared?.();
     if (!receipt) return this.hearer.word?.(copy, rejectionIn(status), speaker, finalHeight);
     check(copy.order.hasTermsOf(receipt), "the receipt is for other terms");
     this.hearer.receipt(copy, receipt, speaker);

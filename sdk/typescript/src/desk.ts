@@ -190,7 +190,7 @@ export class Desk implements Referee {
       const { statuses } = await nodes.call(node, "GetStatus", { refs: orders.map(({ instruction }) => instruction.terms.ref) }, signal, token);
       await nodes.proven(node, signal, () => orders.forEach((order, i) => {
         const proof = statuses[i].receipt || statuses[i].stepReceipt;
-        const first = proof && nodes.verifier.verify(fromBase64(proof));
+        const first = proof && nodes.verifier.verifyCompact(fromBase64(proof));
         if (first && usedItsRef(nodes.verifier.genesis, first) && namesOf(first.instruction).includes(nameOf(order.instruction.terms))) this.judge(order, first, { node });
       }));
     } catch {

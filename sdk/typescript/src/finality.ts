@@ -1,9 +1,10 @@
 // The proof that a block is final: docs/specification/receipts.md.
 
-import { type Certificate, type Header, type Quorum, isEmergency, isUnsigned, readCertificate, readHeader, verifyCertificate } from "./certificate.js";
+import { type Certificate, type Header, type Quorum, isEmergency, isUnsigned, readCertificate, readHeader, statement, verifyCertificate } from "./certificate.js";
 import { type History, epochOf } from "./history.js";
+import { type Restart, Unproven } from "./restart.js";
 import { maxTime } from "./schedule.js";
-import { Reader, check, equal, hash, u8 } from "./wire.js";
+import { Invalid, Reader, check, equal, hash, u8 } from "./wire.js";
 
 const maxHeaders = 16_384;
 
@@ -22,37 +23,55 @@ export interface FinalBlock {
   /** The hash of the state after this block. */
   state: Uint8Array;
   quorums: Quorum[];
+  /** A restart that can't tell whether it keeps this block. The block then counts only under a history that a newer one proves. */
+  unlistedIn?: Restart;
 }
 
-export function verifyFinality(chainId: Uint8Array, history: History, proof: Uint8Array): FinalBlock {
-  const { headers, validation, seal, attestation } = Reader.whole(proof, "the finality proof", (reader) => ({
+interface Finality { headers: Header[]; validation: Certificate; seal: Certificate; attestation?: Certificate }
+
+export function verifyFinality(chainId: Uint8Array, history: History, encoded: Uint8Array): FinalBlock {
+  const proof = Reader.whole(encoded, "the finality proof", (reader) => ({
     headers: reader.list(maxHeaders, () => readHeader(reader)),
     validation: readCertificate(reader),
     seal: readCertificate(reader),
     attestation: reader.flag() ? readCertificate(reader) : undefined,
   }));
+  const { headers } = proof;
   checkChain(headers);
-  const [first, last] = [headers[0], headers.at(-1)!];
   // Two builds can give one block different results, so a block of transfers stands only with the child that records them.
-  history.checkKept(first, ...(first.height % 2n === 1n ? [headers[1]] : []));
-  check(!attestation || (headers.length === 2 && isFirstChild(last)), "the block that records the results can still be replaced");
+  history.checkKept(headers[0], ...(headers[0].height % 2n === 1n ? [headers[1]] : []));
+  try {
+    return verifyKept(chainId, history, proof);
+  } catch (error) {
+    const restart = history.witnessLostIn(headers.at(-1)!);
+    throw restart && error instanceof Invalid ? new Unproven(restart, headers[0].height) : error;
+  }
+}
+
+function verifyKept(chainId: Uint8Array, history: History, { headers: all, validation, seal, attestation }: Finality): FinalBlock {
+  const base = history.baseIn(all);
+  const headers = base ? all.slice(0, base.place + 1) : all;
+  const [first, last] = [headers[0], headers.at(-1)!];
+  check(!attestation || (all.length === 2 && isFirstChild(last)), "the block that records the results can still be replaced");
   check(first.timeMs <= maxTime, "the block is dated after the year 9999");
   // Only the final block's time counts.
   const electorateOf = (header: Header) => history.electorateOf({ ...header, timeMs: first.timeMs });
   // The last first, so that a history that is too short is told all that it lacks.
   for (const header of headers.toReversed()) electorateOf(header);
-  check(headers.slice(1).every((child, i) => history.hasVotedAfter(headers[i], child.electorate)), "a header is not voted on by those whom its parent names");
-  let restsOn = epochOf(last.electorate);
+  check(all.slice(1).every((child, i) => history.hasVotedAfter(all[i], child.electorate)), "a header is not voted on by those whom its parent names");
+  let restsOn = base?.epoch ?? epochOf(last.electorate);
   const verify = (certificate: Certificate, kind: Quorum["kind"], header: Header): Quorum[] => {
     if (!isUnsigned(certificate)) return [verifyCertificate(chainId, electorateOf(header), certificate, kind, header)];
     restsOn = Math.max(restsOn, history.checkVouchedFor(certificate, kind, header));
     return [];
   };
-  const quorums = [...verify(validation, validationKind(first), first), ...verify(seal, "seal", attestation ? first : last)];
+  check(!base || equal(seal.statement, statement("seal", all.at(-1)!)), "the block is not sealed");
+  const quorums = [...verify(validation, validationKind(first), first), ...(base ? [] : verify(seal, "seal", attestation ? first : last))];
   if (attestation) quorums.push(...verify(attestation, "attest", last));
+  const unlistedIn = history.unlistedIn(all);
   if (first.height > history.verifiedHeight) history.verifiedHeight = first.height;
   const { height, iteration, timeMs, electorate } = first;
-  return { height, iteration, hash: first.hash, timeMs, electorate, restsOn, outcomes: headers[1].outcomes, state: headers[1].state, quorums };
+  return { height, iteration, hash: first.hash, timeMs, electorate, restsOn, outcomes: headers[1].outcomes, state: headers[1].state, quorums, ...(unlistedIn && { unlistedIn }) };
 }
 
 /** validationKind says which certificate validates a block: its committee's, or one that stands in for that. */

@@ -197,7 +197,9 @@ export class History {
     const terms = handover!.terms!;
     check(equal(header.hash, terms.base.hash) && equal(seal.statement, statement("seal", header)) && isUnsigned(seal), "the restart's header or its seal is not that of its base");
     check(trial.every(({ cut, height }) => cut || height <= header.height + 1n), "the restart's base is below a handover that it keeps");
-    const { restart, started, table } = yield* applyRestart(chainId, trial.at(-1)!.table, earlier?.epoch ?? 0, terms);
+    const onward = [...trial];
+    for (const each of terms.dropped) yield* this.adding(onward, { ...each, bytes, id: each.change.id });
+    const { restart, started, table } = yield* applyRestart(this.genesis, trial.at(-1)!.table, onward.at(-1)!.table, earlier?.epoch ?? 0, terms);
     if (placeOf(this.entries, terms.id) >= 0) return; // Another node has given it meanwhile.
     check(this.restarts.at(-1) === earlier, "another restart has come meanwhile");
     const { id, operators } = this.latest;
@@ -308,6 +310,25 @@ export class History {
       const lost = headers.find((header) => !keeps(terms, header));
       if (lost) throw new GivenUp(restart, lost.height);
     }
+  }
+
+  /** witnessLostIn gives the first restart that has given up a proof's last header, if any has. */
+  witnessLostIn(last: Header): Restart | undefined {
+    return this.cuts.find(({ terms }) => !keeps(terms, last))?.restart;
+  }
+
+  /** baseIn gives the place of a restart's base among a proof's headers, if they lead on from it to a table that the restart has dropped. The proof then ends there. */
+  baseIn(headers: Header[]): { place: number; epoch: number } | undefined {
+    const { electorate } = headers.at(-1)!;
+    if (this.entries.some(({ table, cut }) => table.epoch === epochOf(electorate) && (electorate % 2 === 0 || cut?.terms.epoch !== table.epoch))) return undefined;
+    const places = this.cuts.map(({ terms }) => ({ place: headers.findIndex(({ hash }) => equal(hash, terms.base.hash)), epoch: terms.epoch }));
+    return places.find(({ place, epoch }) => electorate < 2 * epoch && place > 0 && place < headers.length - 1);
+  }
+
+  /** unlistedIn gives the first restart that can't tell whether it keeps the block that some headers prove. */
+  unlistedIn(headers: Header[]): Restart | undefined {
+    const isKept = (header: Header) => !this.witnessLostIn(header);
+    return this.restarts.find(({ mayGoDeeper, epoch, common }) => mayGoDeeper && !headers.some((each) => epochOf(each.electorate) >= epoch || (each.height > common && isKept(each))));
   }
 
   /** hasVotedAfter reports whether an electorate has ever had the vote on a block's children. */

@@ -23,7 +23,7 @@ export type { Archive } from "./nodes.js";
 export type { Detail } from "./page.js";
 export { type Ending, type Outcome, type Receipt, type Step, type StepName, Verifier, moved } from "./receipt.js";
 export type { Asset, BondTerms, Member } from "./register.js";
-export { GivenUp, type Restart, UnconfirmedRestart } from "./restart.js";
+export { GivenUp, type Restart, UnconfirmedRestart, Unproven } from "./restart.js";
 export type { Change, Movement, Priority, Progress, Schedule, Sides } from "./schedule.js";
 export type { FeedOptions } from "./sources.js";
 export type { Operators, Parameters, Table, Validator } from "./table.js";

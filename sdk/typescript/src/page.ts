@@ -102,11 +102,7 @@ function readEntry(reader: Reader): Entry {
 /** openPage throws unless a page is under a block's state hash, and has no later height or time: a retired table could sign for those. */
 export function openPage(encoded: Uint8Array, block: FinalBlock): Page {
   return Reader.whole(encoded, "the page", (reader) => {
-    const read = reader.record();
-    const [state, salt, member, mark, size, path] = [readState(reader), reader.take(saltSize), reader.u64(), readMark(reader), reader.u64(), readPath(reader)];
-    const [heading, first] = [read(), reader.u64()];
-    const before = readSubtrees(reader, 0n, first);
-    const entries = reader.list(maxEntries, () => readEntry(reader));
+    const { state, salt, member, mark, size, path, heading, first, before, entries } = readEntries(reader);
     const end = first + BigInt(entries.length);
     check(end === size || (end < size && end > first), "the page's entries don't fit its head");
     const [within, after] = [entries.map(({ summary }) => ({ size: 1n, hash: hashLeaf(summary) })), readSubtrees(reader, end, size)];
@@ -126,5 +122,24 @@ export function openPage(encoded: Uint8Array, block: FinalBlock): Page {
       ]);
     };
     return { member, start: entries[0]?.from ?? mark, atHead: end === size, clockMs: state.clockMs, entries, narrow };
+  });
+}
+
+/** readEntries reads a page up to the end of its entries. */
+function readEntries(reader: Reader) {
+  const read = reader.record();
+  const [state, salt, member, mark, size, path] = [readState(reader), reader.take(saltSize), reader.u64(), readMark(reader), reader.u64(), readPath(reader)];
+  const [heading, first] = [read(), reader.u64()];
+  const before = readSubtrees(reader, 0n, first);
+  const entries = reader.list(maxEntries, () => readEntry(reader));
+  return { state, salt, member, mark, size, path, heading, first, before, entries };
+}
+
+/** claimedHeight gives the height of a page's first entry. It checks nothing. */
+export function claimedHeight(encoded: Uint8Array): bigint | undefined {
+  return Reader.whole(encoded, "the page", (reader) => {
+    const { entries } = readEntries(reader);
+    reader.take(reader.remaining);
+    return entries.at(0)?.to.height;
   });
 }

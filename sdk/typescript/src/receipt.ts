@@ -10,7 +10,8 @@ import { type Body, type Terms, fieldsOf, isProceeds, mayHaveProgress, readBody,
 import { parseObject } from "./json.js";
 import { checkPossession } from "./keys.js";
 import { PartialTree, climb, hashLeaf, readPath } from "./merkle.js";
-import { type Page, openPage } from "./page.js";
+import { type Page, claimedHeight, openPage } from "./page.js";
+import { GivenUp, Unproven } from "./restart.js";
 import { type Movement, type Progress, describeLifecycle, describeTime, readProgress, saysMoreThanTime } from "./schedule.js";
 import { describeRights } from "./users.js";
 import { describeLock } from "./locks.js";
@@ -94,11 +95,14 @@ export class Verifier {
 
   /** verify takes a receipt in either form, and throws Invalid unless all that it says is proven. */
   verify(receipt: Uint8Array | string): Receipt {
-    if (typeof receipt === "string") return this.verifyFile(receipt);
-    return isCompact(receipt) ? this.verifyCompact(receipt) : this.verifyFile(textOf(receipt, "the receipt"));
+    const isText = typeof receipt === "string";
+    const verified = !isText && isCompact(receipt) ? this.verifyCompact(receipt) : this.verifyFile(isText ? receipt : textOf(receipt, "the receipt"));
+    const { unlistedIn, height } = verified.block;
+    if (unlistedIn) throw new Unproven(unlistedIn, height, true);
+    return verified;
   }
 
-  /** verifyCompact takes only the compact form. */
+  /** verifyCompact takes only the compact form. It leaves it to the caller to look at `block.unlistedIn`. */
   verifyCompact(receipt: Uint8Array): Receipt {
     const parts = Reader.whole(this.afterLabel(receipt, "receipt"), "the receipt", (reader) => [reader.sized(), reader.sized()]);
     return this.verifyParts(parts[0], parts[1]);
@@ -106,7 +110,13 @@ export class Verifier {
 
   /** verifyParts takes the two parts as the API's streams give them. */
   verifyParts(finality: Uint8Array, inclusion: Uint8Array): Receipt {
-    return this.openBlock(finality).open(inclusion);
+    try {
+      return this.openBlock(finality).open(inclusion);
+    } catch (error) {
+      // A receipt by history speaks of an earlier block than the one that is given up.
+      const height = error instanceof GivenUp && inclusion[0] === byHistory ? claimedHeight(inclusion.subarray(1)) : undefined;
+      throw error instanceof GivenUp && height !== undefined && height < error.height && height <= error.restart.base ? new Unproven(error.restart, height) : error;
+    }
   }
 
   /** openBlock is for many receipts of one block. */

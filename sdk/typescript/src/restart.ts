@@ -1,7 +1,8 @@
 // A restart is a handover that the operators sign in place of the old table, and that may give blocks up: docs/specification/receipts.md.
 
 import { ed25519 } from "@noble/curves/ed25519.js";
-import { type Header, listSigners, readHeader } from "./certificate.js";
+import { type Certificate, type Header, listSigners, readCertificate, readHeader } from "./certificate.js";
+import type { Genesis } from "./genesis.js";
 import { signed } from "./keys.js";
 import { type Change, type Operators, type Table, amendStakes, applyChange, maxOperators, maxValidators, readChange, readStakes } from "./table.js";
 import { Invalid, Reader, check, equal, hash, join, toHex, u32, u64, u8 } from "./wire.js";
@@ -18,14 +19,27 @@ export interface Restart {
   restsOnOperatorsAlone: boolean;
   /** The operators say that receipts are undone. */
   declaresLoss: boolean;
+  /** It could not tell how far back a lost chain had parted. `common` is then only where its list ends, and a receipt of a lower block is Unproven. */
+  mayGoDeeper: boolean;
 }
 
 /** GivenUp means that a proof is of a chain that a restart has given up. What it says did not happen, unless another proof shows it. */
 export class GivenUp extends Invalid {
   override name = "GivenUp";
 
-  constructor(readonly restart: Restart, height: bigint) {
+  constructor(readonly restart: Restart, readonly height: bigint) {
     super(`its block, of height ${height}, was given up in the restart ${restart.id}`);
+  }
+}
+
+/** Unproven means that a restart may have kept what a proof says, or undone it. A party to it finds out by asking a node again. */
+export class Unproven extends Invalid {
+  override name = "Unproven";
+
+  /** If it is unlisted, its signatures are sound. Otherwise it rests on later blocks, which are lost, and nothing in it has been checked. */
+  constructor(readonly restart: Restart, readonly height: bigint, readonly isUnlisted = false) {
+    const why = isUnlisted ? "it may be of the chain that was lost, since it is older than the blocks that are listed in" : "only a later block proves it, and that was lost in";
+    super(`it is of height ${height}, and ${why} the restart ${restart.id}: a party to it finds out whether it stands by asking again`);
   }
 }
 
@@ -52,16 +66,21 @@ export interface RestartTerms {
   base: Header;
   /** The hashes of the blocks just below the base, lowest first. */
   kept: Uint8Array[];
-  declaresLoss: boolean;
+  /** The heights of the blocks that it declares lost. */
+  lost: bigint[];
   /** The change that was running at the base. */
   started?: Change;
   stakes: [number, bigint][];
   halts: Halts[];
+  /** The handovers that followed the base, if they changed keys. The last gives the new table its rows, and names the operators who sign. */
+  dropped: { change: Change; header: Header; seal: Certificate }[];
   approvals: { member: bigint; signature: Uint8Array }[];
 }
 
 const kindOfRestart = 7;
-const [maxKept, maxLost, maxEpoch] = [60_000, 1024, 2 ** 31 - 1];
+/** Release 0.3 listed 2,000 blocks when it could not trace a lost chain, and did not say so. */
+const longestTraced = 1998;
+const [maxKept, maxLost, maxDropped, maxEpoch] = [60_000, 1024, 4096, 2 ** 31 - 1];
 
 /** restartIn reads a change's one amendment, if that is a restart. */
 export function restartIn({ epoch, base: from, amendments }: Change): RestartTerms | undefined {
@@ -73,12 +92,15 @@ export function restartIn({ epoch, base: from, amendments }: Change): RestartTer
   check(after === 0n, "a restart follows no amendment");
   check(approvals.every(({ member }, i) => i === 0 || member > approvals[i - 1].member), "an approval is repeated or out of order");
   return Reader.whole(terms, "a restart", (reader) => {
-    const [base, kept, lost] = [readHeader(reader), reader.list(maxKept, () => reader.hash()), reader.list(maxLost, () => reader.take(8 + 32))];
+    const [base, kept, lost] = [readHeader(reader), reader.list(maxKept, () => reader.hash()), reader.list(maxLost, () => ({ height: reader.u64(), block: reader.hash() }).height)];
     const [started, stakes] = [reader.flag() ? readChange(reader) : undefined, readStakes(reader)];
     reader.list(maxValidators, () => reader.take(16)); // the nonces of new signing records
     const halts = reader.list(maxValidators, () => readHalts(reader));
+    const hasDropped = reader.remaining > 0;
+    const dropped = hasDropped ? reader.list(maxDropped, () => ({ change: readChange(reader), header: readHeader(reader), seal: readCertificate(reader) })) : [];
+    check(hasDropped === dropped.length > 0, "an empty list of dropped handovers is left out");
     const id = hash("tidewater/restart", u32(epoch), from, u64(timeMs), terms);
-    return { id, epoch, from, timeMs, base, kept, declaresLoss: lost.length > 0, started, stakes, halts, approvals };
+    return { id, epoch, from, timeMs, base, kept, lost, started, stakes, halts, dropped, approvals };
   });
 }
 
@@ -102,21 +124,27 @@ export function countApprovals(chainId: Uint8Array, { keys }: Operators, { id, a
   return approvals.filter(({ member, signature }) => keys.has(member) && ed25519.verify(signature, message, keys.get(member)!, { zip215: true })).length;
 }
 
-/** applyRestart checks a restart of a table, and gives the tables that it makes. lastRestart is the epoch of the one before, or 0. It yields before each slow check. */
-export function* applyRestart(chainId: Uint8Array, from: Table, lastRestart: number, terms: RestartTerms): Generator<void, { restart: Restart; started?: Table; table: Table }> {
-  const { base, kept, approvals, declaresLoss, epoch, timeMs } = terms;
-  const needed = Math.max(1, from.operators.threshold);
+/**
+ * applyRestart checks a restart of a table, and gives the tables that it makes. latest is the table that its dropped handovers lead to,
+ * or else the same. lastRestart is the epoch of the one before, or 0. It yields before each slow check.
+ */
+export function* applyRestart({ chainId, predecessor }: Genesis, from: Table, latest: Table, lastRestart: number, terms: RestartTerms): Generator<void, { restart: Restart; started?: Table; table: Table }> {
+  const { base, kept, approvals, lost, dropped, epoch, timeMs } = terms;
+  const [needed, declaresLoss, common] = [Math.max(1, latest.operators.threshold), lost.length > 0, commonOf(terms)];
   check(approvals.length >= needed, `the restart has ${approvals.length} of the ${needed} signatures that it needs`);
   yield;
-  check(countApprovals(chainId, from.operators, terms) === approvals.length, "a signature of the restart is wrong, or is not by an operator's present key");
+  check(countApprovals(chainId, latest.operators, terms) === approvals.length, "a signature of the restart is wrong, or is not by an operator's present key");
   const halted = yield* weighHalts(chainId, from, lastRestart, terms);
   const started = terms.started && (yield* applyChange(from, terms.started));
-  check(epoch > (started ?? from).epoch && epoch <= maxEpoch, `the restart to epoch ${epoch} does not follow epoch ${(started ?? from).epoch}`);
+  const last = dropped.length > 0 ? latest : started ?? from;
+  check(epoch > last.epoch && epoch <= maxEpoch, `the restart to epoch ${epoch} does not follow epoch ${last.epoch}`);
+  check(!started || dropped.length === 0 || equal(dropped[0].change.id, started.id), "the handovers that the restart drops don't begin with the change that it completes");
   check(base.height % 2n === 0n && equal(base.contents, hash("tidewater/contents", u8(0))) && kept.length < base.height, "the restart's base is no closing block, or has fewer ancestors than it keeps");
   check(started ? base.next === 2 * started.epoch - 1 : base.next <= 2 * from.epoch, "the restart's base names a table that it does not replace");
   const restsOnOperatorsAlone = declaresLoss || halted <= from.totalStake / 3n;
-  const restart = { id: toHex(terms.id), epoch, timeMs, common: commonOf(terms), base: base.height, restsOnOperatorsAlone, declaresLoss };
-  return { restart, started, table: amendStakes(started ?? from, epoch, terms.id, terms.stakes) };
+  const mayGoDeeper = declaresLoss && (kept.length > longestTraced || lost.some((height) => height <= common)) && common > (predecessor?.height ?? 0n);
+  const restart = { id: toHex(terms.id), epoch, timeMs, common, base: base.height, restsOnOperatorsAlone, declaresLoss, mayGoDeeper };
+  return { restart, started, table: amendStakes({ ...(started ?? from), validators: last.validators }, epoch, terms.id, terms.stakes) };
 }
 
 /** weighHalts checks a restart's Halts, and gives their stake. */

@@ -159,6 +159,10 @@ export class Reader {
     return this.data.slice(this.skip(size), this.offset);
   }
 
+  get remaining(): number {
+    return this.data.length - this.offset;
+  }
+
   /** skip gives the offset that it has started from. */
   private skip(size: number): number {
     if (!(size <= this.data.length - this.offset)) throw new Invalid(`${this.name} is cut short`);

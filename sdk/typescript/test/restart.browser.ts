@@ -11,7 +11,8 @@ test("the console after a restart", { timeout: 300_000 }, async (t) => {
   const [{ id, restarted }, errors] = [await restart(), [] as string[]];
   const client = new Client({ genesis: restarted.genesis(), nodes: restarted.nodes(), post: pinnedPost(restarted.genesis()), confirmedRestarts: [id] });
   const again = await client.transfer(trade("undone", 20n), keys);
-  const page = await (await openBrowser(t, errors)).newPage();
+  const browser = await openBrowser(t, errors);
+  const page = await browser.newPage();
   await visitOnceListening(t, page, /console +(\S+)/.exec(restarted.greeting)![1]);
   await shows(page, "#restart", new RegExp(`rests on the operators alone[^]*${id}`));
   for (const [{ file }, verdict] of [[undone, /^Not verified: given up/], [kept, /^Verified: settled(?![^]*restart)/], [again, new RegExp(`rests on the restart ${id}`)]] as const) {
@@ -26,4 +27,17 @@ test("the console after a restart", { timeout: 300_000 }, async (t) => {
     assert.doesNotMatch(await page.innerText("#page"), /NaN|undefined/);
   }
   assert.deepEqual(errors, []);
+
+  // Bug 1490: the first file comes when the node gives no handovers.
+  const later = await browser.newPage();
+  const drop = (file: unknown) => later.setInputFiles("#receipt-input", { name: "receipt.json", mimeType: "application/json", buffer: Buffer.from(JSON.stringify(file)) });
+  await visitOnceListening(t, later, /console +(\S+)/.exec(restarted.greeting)![1]);
+  await shows(later, "#restart", new RegExp(id));
+  await restarted.quit();
+  await drop(undone.file);
+  await shows(later, "#receipt-result", /^Not verified here[^]*has been restarted/);
+
+  // A verdict that is on show when the node goes says what it can no longer tell.
+  await page.evaluate(() => (location.hash = "receipt"));
+  await shows(page, "#receipt-result", /can’t tell whether a restart/);
 });

@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { copyFileSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
-import { Client, GivenUp, Invalid, MissingHandover, type Terms, UnconfirmedRestart, Verifier, parseGenesis, verifyAuthorisation, verifyStatement } from "../src/index.js";
+import { Client, GivenUp, Invalid, MissingHandover, type Terms, UnconfirmedRestart, Unproven, Verifier, parseGenesis, verifyAuthorisation, verifyStatement } from "../src/index.js";
 import { loadVerifier, pinnedPost } from "../src/pinned.js";
 import { trade } from "./devnet.js";
 import { inRepository, temporaryDirectory } from "./files.js";
@@ -32,6 +32,7 @@ function judge(step: Step): string {
   } catch (error) {
     if (!(error instanceof Invalid)) throw error;
     if (error instanceof GivenUp) return "given up";
+    if (error instanceof Unproven) return "unproven";
     if (error instanceof UnconfirmedRestart) return "unconfirmed";
     return error instanceof MissingHandover ? "too short" : "refused";
   }

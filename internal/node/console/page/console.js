@@ -5,7 +5,7 @@ import { drawCondition, drawStake, drawUnreachable, isCounted } from "./conditio
 import { byId, say, shareOf } from "./elements.js";
 import { ask, askForText } from "./node.js";
 import { isOverview, refreshPage, startPages } from "./pages.js";
-import { acceptReceipts } from "./receipt.js";
+import { acceptReceipts, checkAgain } from "./receipt.js";
 import { drawTrends } from "./trends.js";
 import { describeRestart } from "./validator-pages.js";
 import { drawValidators } from "./validators.js";
@@ -60,7 +60,9 @@ function draw() {
 }
 
 for (let started = false; ; ) {
+  const wasUnreachable = view.unreachable;
   view.unreachable = await poll().then(() => false, () => true);
+  if (view.unreachable !== wasUnreachable) void checkAgain();
   queueMicrotask(view.overview ? draw : drawUnreachable); // A fault in drawing must not end the polling.
   if (started) await refreshPage(view);
   else if (view.overview) startPages(view, draw);

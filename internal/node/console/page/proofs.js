@@ -56,8 +56,11 @@ function figures(network, { instruction: { terms }, progress, moved, step, outco
 const ifRetired = ({ isByRetiredTable }, advice) =>
   (isByRetiredTable ? html("p", { class: "problem" }, `The validators’ table that signed it has retired, so it is only as good as those old keys are secret. ${advice}`) : "");
 
-const ifRestarted = ({ restart }) =>
-  (restart ? note(`It rests on the restart ${restart}. Rely on it only if the operators have announced that id.`) : "");
+function ifRestarted({ restart, mayLackRestart }) {
+  const rests = restart ? `It rests on the restart ${restart}. Rely on it only if the operators have announced that id.` : "";
+  if (mayLackRestart) return html("p", { class: "problem" }, `This node does not answer, so the page can’t tell whether a restart of the network has since undone it. ${rests}`);
+  return rests && note(rests);
+}
 
 export function describeReceipt(network, receipt, signers = []) {
   const { file, block, progress } = receipt;

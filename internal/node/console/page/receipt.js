@@ -14,12 +14,15 @@ function show(...elements) {
 }
 
 let worker;
+/** checkAgain renews the verdict that is on show. A node that has gone, or come back, may have done so for a restart. */
+export let checkAgain = async () => {};
 /** The worker answers in turn, so these are in the order of its answers. */
 const awaited = [];
 
 /** verdictOn has the worker check a file, and gives the elements that say what it found. */
 export async function verdictOn(view, name, bytes) {
-  const [answer] = await Promise.all([new Promise((resolve) => (awaited.push(resolve), worker.postMessage({ name, bytes }))), learnNames()]);
+  const shown = { chainId: view.overview.chain_id, restarts: view.network.restarts?.map(({ id }) => id) ?? [] };
+  const [answer] = await Promise.all([new Promise((resolve) => (awaited.push(resolve), worker.postMessage({ name, bytes, shown }))), learnNames()]);
   return describeAnswer(view, answer);
 }
 
@@ -52,7 +55,12 @@ export function acceptReceipts(view, nodeGenesis) {
     show(banner("", "Checking", file.name));
     const bytes = await file.arrayBuffer().catch(() => new ArrayBuffer(0));
     const verdict = await verdictOn(view, file.name, new Uint8Array(bytes));
-    if (number === taken) show(...verdict);
+    if (number !== taken) return;
+    show(...verdict);
+    checkAgain = async () => {
+      const renewed = number === taken && await verdictOn(view, file.name, new Uint8Array(bytes));
+      if (number === taken) byId("receipt-result").replaceChildren(...renewed);
+    };
   }
 
   byId("receipt-input").onchange = ({ target }) => {

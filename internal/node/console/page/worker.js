@@ -15,18 +15,16 @@ function labelOf(bytes) {
   }
 }
 
-/** The node's handovers need no trust: each is checked against the genesis. They come first, since a table that has retired may have signed a proof. */
+/** The node's handovers need no trust: each is checked against the genesis. They come first, since a restart may have given a proof up. It reports whether they came. */
 async function fetchHandovers() {
   const signal = AbortSignal.timeout(10_000);
   const list = async (body) => (await fetch("tidewater.v1.DeskService/ListHandovers", { method: "POST", headers: { "Content-Type": "application/json" }, body, signal })).text();
-  await verifier.history.fetch("this node", list, signal).catch(() => {}); // Then a proof that needs one says so.
+  return verifier.history.fetch("this node", list, signal).then(() => true, () => false);
 }
 
 const isByRetiredTable = ({ electorate }) => epochOf(electorate) < verifier.history.latest.epoch;
 /** A page has no owner to confirm a restart. So it takes any that the operators have signed, and names the last that a proof rests on. */
 const restartUnder = ({ restsOn }) => verifier.history.restarts.findLast(({ epoch }) => epoch <= restsOn)?.id;
-const caveatsOf = (block) => ({ isByRetiredTable: isByRetiredTable(block), restart: restartUnder(block) });
-const withMoved = (receipt) => ({ ...receipt, moved: moved(receipt), ...caveatsOf(receipt.block) });
 
 /** signersOf lists who signed an authorisation, and then who approved it. Only a user has a name. */
 const signersOf = ({ signed, file, approvals }, deed = "Signed by") => [
@@ -34,7 +32,8 @@ const signersOf = ({ signed, file, approvals }, deed = "Signed by") => [
   ...approvals.flatMap((approval) => signersOf(approval, "Approved by")),
 ];
 
-async function examine(bytes) {
+/** shown has the node's chain, and the ids of the restarts that the page has seen there. */
+async function examine(bytes, shown) {
   const label = labelOf(bytes);
   if (label === "genesis") {
     verifier = new Verifier(parseGenesis(textOf(bytes, "the genesis file")));
@@ -47,8 +46,14 @@ async function examine(bytes) {
   const [, kind, format] = /^tidewater (receipt|authorisation|statement) (\d+)$/.exec(label) ?? [];
   if (!kind && label.startsWith("tidewater ")) return { unchecked: "This page can’t check such a file. Give it to tidewater verify." };
   if (format === "1" && verifier.genesis.format !== 1) return { unchecked: "It is of format 1. First drop the genesis file that the network had before its migration." };
-  await fetchHandovers();
-  verifier.history.confirm(...verifier.history.restarts.map(({ id }) => id));
+  const isAnswered = await fetchHandovers();
+  const [known, isOfNode] = [verifier.history.restarts.map(({ id }) => id), toHex(verifier.genesis.chainId) === shown.chainId];
+  if (isOfNode && shown.restarts.some((id) => !known.includes(id))) {
+    return { unchecked: "The network has been restarted, which may have undone it, and this node has not given that restart. Try again when it answers, or first drop handovers.json." };
+  }
+  verifier.history.confirm(...known);
+  const caveatsOf = (block) => ({ isByRetiredTable: isByRetiredTable(block), restart: restartUnder(block), mayLackRestart: isOfNode && !isAnswered });
+  const withMoved = (receipt) => ({ ...receipt, moved: moved(receipt), ...caveatsOf(receipt.block) });
   if (kind === "statement") {
     const { member, height, timeMs, positions, electorate, restsOn } = verifyStatement(verifier, textOf(bytes, "the statement"));
     return { statement: { member, height, timeMs, positions, ...caveatsOf({ electorate, restsOn }) } };
@@ -58,11 +63,12 @@ async function examine(bytes) {
   return { receipt: withMoved(authorisation.receipt), signers: signersOf(authorisation) };
 }
 
-async function answer({ name, bytes }) {
+async function answer({ name, bytes, shown }) {
   try {
-    postMessage({ name, ...(await examine(bytes)), checkedBy: toHex(verifier.genesis.chainId) });
+    postMessage({ name, ...(await examine(bytes, shown)), checkedBy: toHex(verifier.genesis.chainId) });
   } catch (error) {
     if (error.name === "MissingHandover") return postMessage({ name, unchecked: `It needs the handover to epoch ${error.need}, which this node has not given. First drop handovers.json.` });
+    if (error.name === "Unproven") return postMessage({ name, unchecked: `A restart may have kept it or undone it: ${error.message}.` });
     postMessage({ name, problem: error.message, isGivenUp: error.name === "GivenUp", checkedBy: toHex(verifier.genesis.chainId) });
     if (!["Invalid", "GivenUp"].includes(error.name)) reportError(error);
   }

@@ -1,0 +1,245 @@
+//go:build !race
+
+package sim
+
+import (
+	"crypto"
+	"errors"
+	"flag"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/naive"
+	"github.com/tidewater-clearing/tidewater/internal/p2p/roster"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/restart"
+	"github.com/tidewater-clearing/tidewater/internal/testkit"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
+	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
+	"github.com/tidewater-clearing/tidewater/receipt"
+)
+
+var restartSeeds = flag.Uint64("restart.seeds", 24, "how many random disasters to play")
+
+func secretOf(operator epoch.Operator) crypto.Signer {
+	if slices.Contains(operatorMembers, operator.Member) {
+		return spareSecret
+	}
+	return ledgertest.Signer(operator.Member, 0).Secret
+}
+
+// sinceTheBackup are the changes that may come between the backup and the disaster.
+var sinceTheBackup = []func(*operators){
+	(*operators).rotateOne, (*operators).rotateAll,
+	func(o *operators) {
+		stakes := []epoch.Stake{{Validator: stake.Index(1 + o.random.IntN(5)), Amount: 60 + o.random.Uint64N(80)}}
+		o.amend(o.approve(&epoch.SetStakes{Stakes: stakes}))
+	},
+	func(o *operators) { // A leaf becomes a relay, and a relay a leaf.
+		o.amend(o.approve(&epoch.SetStakes{Stakes: []epoch.Stake{{Validator: 3, Amount: 5}, {Validator: 5, Amount: 100}}}))
+	},
+	func(o *operators) {
+		key, newcomer := o.newKey()
+		m := o.addMachine(roster.Nobody, key)
+		m.join = o.anchor.addresses[0]
+		must.Do(engine.Found(m.disk, dataDirectory))
+		m.startUnlessHeld()
+		newcomer.Name, newcomer.Addresses.Peer, newcomer.Stake = m.String(), m.addresses[0], 10+o.random.Uint64N(120)
+		o.amend(o.approve(&epoch.SetStakes{Newcomers: []epoch.Newcomer{newcomer}}))
+	},
+}
+
+func (o *operators) handOver() {
+	successor := ledgertest.Signer(ledgertest.Members[2], 0)
+	o.amend(o.approve(&epoch.SetOperators{Operators: []epoch.Operator{{Member: successor.Member, Key: publicOf(successor.Secret)}}, Threshold: 1}))
+}
+
+// Bugs 1491 and 1493 to 1495. The table changes after a backup, every ledger is lost, and the manual's steps are taken.
+func TestARestartFromABackupResumesTransfersAndEveryProofIsJudgedRightly(t *testing.T) {
+	testkit.Slow(t)
+	for seed := range *restartSeeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			w := must.Get(Study{Stakes: []uint64{150, 100, 100, 100, 5, 5}, Parameters: withRelays(4), Changes: true}.world(seed))
+			o, keeper := &w.operators, w.machines[0]
+			o.anchor, w.judge.earlier = keeper, map[uint64]*naive.Ledger{}
+			w.warmUp()
+			change := func(act func(*operators)) {
+				act(o)
+				w.run(3 * time.Second)
+				expect(t, w, 2*time.Minute, "the change is made", func() bool {
+					pending := &w.judge.ledger.Amendments
+					return pending.Next == nil && len(pending.Waiting) == 0 && o.desks.allAnswered()
+				})
+			}
+			for range w.random.IntN(2) {
+				change(pick(w.random, sinceTheBackup...))
+			}
+			w.run(w.upTo(10 * time.Second))
+			backup := keeper.disk.Backup()
+			for range w.random.IntN(3) {
+				change(pick(w.random, sinceTheBackup...))
+			}
+			if w.chance(0.3) {
+				change((*operators).handOver)
+			} else if w.chance(0.5) { // The disaster comes at any step of this one.
+				pick(w.random, sinceTheBackup[:4]...)(o)
+			}
+			w.run(2*time.Second + w.upTo(10*time.Second))
+
+			for _, m := range w.machines {
+				release := m.holdDown()
+				m.restoreLedger(w.newDrive().Memory)
+				m.keys = slices.DeleteFunc(slices.Clone(m.keys), func(key roster.Key) bool { // Replaced keys are destroyed.
+					return slices.ContainsFunc(w.history.Latest().Validators, func(row epoch.Validator) bool { return row.Had(key.Vote) })
+				})
+				w.judge.forgive(m)
+				release()
+			}
+			keeper.restoreLedger(backup)
+			r := w.haltListing(pick(w.random, 4, 2000), w.machines)
+			if w.chance(0.7) { // They run while the desks have their time, and ledgers catch up from what validators hold.
+				r.releaseFor(10 * time.Second)
+			}
+			proofs, finals := maps.Clone(w.judge.proofs), maps.Clone(w.judge.final)
+			must.Succeed(t, w.failure)
+			signed := r.finish(t, restart.Options{DeclareLoss: true})
+			w.goBackTo(signed.Header.Height)
+			expectTransfer(t, w, time.Minute)
+			expect(t, w, 2*time.Minute, "every relay serves the kept chain", func() bool {
+				return !slices.ContainsFunc(w.relays, func(m *machine) bool {
+					return !m.servesDesks() || m.ledgerNode.ledger.Status().Final.Height <= signed.Header.Height+4
+				})
+			})
+			must.Succeed(t, w.failure)
+			checkVerdicts(t, w, signed, proofs, finals)
+		})
+	}
+}
+
+func (r *restarting) releaseFor(length time.Duration) {
+	for _, release := range r.releases {
+		release()
+	}
+	r.run(length)
+	for i, m := range r.survivors {
+		r.releases[i] = m.holdDown()
+	}
+}
+
+// goBackTo has the judge and the desks forget the final blocks that a restart has given up.
+func (w *world) goBackTo(base uint64) {
+	j := &w.judge
+	maps.DeleteFunc(j.final, func(height uint64, _ chain.Header) bool { return height > base })
+	maps.DeleteFunc(j.proofs, func(height uint64, _ *chain.Finality) bool { return height >= base })
+	if uint64(len(j.leaves)) > base+1 {
+		j.leaves, j.ledger = j.leaves[:base+1], j.earlier[base]
+	}
+	j.highest, w.load.confirmed = min(j.highest, base), min(w.load.confirmed, base)
+}
+
+// checkVerdicts gives a desk's verifier the proof of each block that was final before the disaster.
+func checkVerdicts(t *testing.T, w *world, signed *epoch.Handover, proofs map[uint64]*chain.Finality, finals map[uint64]chain.Header) {
+	verifier := must.Get(receipt.NewVerifierOf(w.network.Genesis, w.history.Scheme()))
+	verifier.Confirm(signed.Change.Hash())
+	for _, handover := range w.history.Handovers(0, maxHandovers) {
+		must.Succeed(t, verifier.Extend(handover.Append(nil)))
+	}
+	for height, proof := range proofs {
+		_, err := verifier.VerifyBlock(proof.Append(nil))
+		switch isKept := height <= signed.Header.Height && w.judge.final[height] == finals[height]; {
+		case !isKept && !errors.Is(err, receipt.ErrGivenUp):
+			t.Errorf("height %d is undone, and the verifier says: %v", height, err)
+		case isKept && err != nil && (height < signed.Header.Height || !errors.As(err, new(*receipt.UnprovenError))):
+			t.Errorf("height %d is kept, and the verifier says: %v", height, err)
+		}
+	}
+}
+
+// Bug 1485.
+func TestAValidatorThatHasNotHaltedKeepsItsFinalBlocksWhateverAPeerShowsIt(t *testing.T) {
+	w := governed(t, 4, 100, 100, 100, 100)
+	others, rogue := w.machines[:3], w.machines[3]
+	r := w.halt(w.machines[3:])
+	handovers := must.Get(r.draft(restart.Options{RetireAbsent: true}))
+	for i := range handovers[0].Change.Restart.Stakes {
+		handovers[0].Change.Restart.Stakes[i].Amount = 1
+	}
+	for _, member := range operatorMembers {
+		must.Do(handovers[0].Change.Approve(w.network.ID, member, spareSecret))
+	}
+	must.Succeed(t, engine.Install(rogue.disk, dataDirectory, w.founded.Fork(), handovers))
+	expectTransfer(t, w, promisedWait)
+	w.run(5 * time.Second)
+	r.releases[0]()
+	tookIt := func(m *machine) bool { return m.process != nil && m.process.history.LastRestart() != nil }
+	before := others[0].process.engine.Status().Final
+	if w.runRegardless(30 * time.Second); slices.ContainsFunc(others, tookIt) || others[0].process.engine.Status().Final < before+10 {
+		t.Fatal("the restart has taken over a healthy chain, or stopped it")
+	}
+
+	// In a stall their receipts may be undone ones, so they give none, and name the step to take.
+	others[2].holdDown()
+	w.runRegardless(time.Minute)
+	for _, m := range others[:2] {
+		if tookIt(m) || m.servesDesks() || !strings.Contains(m.reason(), "tidewater restart install") {
+			t.Errorf("%v says %q", m, m.reason())
+		}
+	}
+}
+
+// Bug 1485.
+func TestNoRelayTakesARestartThatRestsOnASuspendedOperator(t *testing.T) {
+	w, r, handovers := signedBySuspendedOperator(t)
+	r.releaseFor(5 * time.Second)
+	must.Succeed(t, engine.Install(w.machines[0].disk, dataDirectory, w.founded.Fork(), handovers))
+	for _, release := range r.releases {
+		release()
+	}
+	w.runRegardless(time.Minute)
+	for _, m := range w.machines[1:] {
+		if m.process.history.LastRestart() != nil {
+			t.Errorf("%v has taken it", m)
+		}
+	}
+}
+
+// The table still lists the key, and a desk knows only the table.
+func TestNoDeskTakesARestartThatRestsOnASuspendedOperator(t *testing.T) {
+	if openbug.Fails(t, 1485, "the desk has taken it") {
+		return
+	}
+	w, _, handovers := signedBySuspendedOperator(t)
+	desk := must.Get(receipt.NewVerifierOf(w.network.Genesis, w.history.Scheme()))
+	for _, handover := range handovers {
+		_ = desk.Extend(handover.Append(nil))
+	}
+	if len(desk.Restarts()) > 0 {
+		t.Error("the desk has taken it")
+	}
+}
+
+func signedBySuspendedOperator(t *testing.T) (*world, *restarting, []*epoch.Handover) {
+	w := governed(t, 4, 100, 100, 100, 100)
+	o, suspect := &w.operators, ledgertest.Members[0]
+	o.submit(instruction.Instruction{Kind: instruction.Suspend, By: operatorMembers[0], Subject: suspect}, nil, operatorMembers...)
+	w.run(10 * time.Second)
+	r := w.halt(w.machines)
+	handovers := must.Get(r.draft(restart.Options{}))
+	if barred := r.survey.Barred(); len(barred) != 1 || barred[0].Member != suspect {
+		t.Fatalf("the reports bar %v", barred)
+	}
+	for _, member := range []uint64{suspect, operatorMembers[0]} {
+		must.Do(handovers[0].Change.Approve(w.network.ID, member, secretOf(epoch.Operator{Member: member})))
+	}
+	return w, r, handovers
+}
