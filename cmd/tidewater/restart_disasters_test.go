@@ -397,6 +397,7 @@ func TestASuspendedOperatorSignsNoRestartAndNoRelayInstallsOneThatItHasSigned(t 
 	d.succeed("governance --wait")
 	d.succeed("suspend --key members/1.key --ref G-2 --member 2")
 	d.succeed("positions --key members/1.key")
+	d.kill(d.homes...)
 	drafted := d.succeed("restart draft --wait 0s" + d.halt(d.homes...))
 	d.fail("restart sign restart.json --key members/2.key", "suspended")
 	d.shell(`grep -v '"barred"' restart.json | sed '/"ancestry"/s/,$//' > edited.json && mkdir apart && cp genesis.json apart`)
