@@ -33,6 +33,8 @@ test("the console after a restart", { timeout: 300_000 }, async (t) => {
   const drop = (file: unknown) => later.setInputFiles("#receipt-input", { name: "receipt.json", mimeType: "application/json", buffer: Buffer.from(JSON.stringify(file)) });
   await visitOnceListening(t, later, /console +(\S+)/.exec(restarted.greeting)![1]);
   await shows(later, "#restart", new RegExp(id));
+  await drop({ format: "tidewater other" }); // The worker's code comes from the node too. For this file it asks for no handovers.
+  await shows(later, "#receipt-result", /can’t check such a file/);
   await restarted.quit();
   await drop(undone.file);
   await shows(later, "#receipt-result", /^Not verified here[^]*has been restarted/);
