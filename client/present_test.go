@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api/apitest"
 	"github.com/tidewater-clearing/tidewater/internal/testkit"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/bubble"
@@ -78,6 +79,13 @@ func (w pastWorld) reads() (all []presentRead) {
 		add("a repeat of "+in.Ref, want, repeat(*in, payer))
 		add("a repeat without a key of "+in.Ref, want, repeat(*in))
 		add("other terms for "+in.Ref, want, repeat(other, payer))
+		add("a counterparty's NewestReceipt of "+in.Ref, want, func(ctx context.Context, c *Client, _ int) (string, error) {
+			past, err := c.Connect(nodesOf(w.Chain)[3]).lookUp(ctx, payer, in.Ref, 0)
+			if err != nil {
+				return "", err
+			}
+			return outcomeOf(c.NewestReceipt(ctx, ledgertest.Signer(2, 0), past.Receipt))
+		})
 		add("Void of "+in.Ref, want, func(ctx context.Context, c *Client, _ int) (string, error) {
 			return outcomeOf(c.Void(ctx, payer, in.Ref))
 		})

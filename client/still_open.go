@@ -79,6 +79,19 @@ func (c *Client) answerWithNewest(it *item, step *receipt.Receipt) {
 	c.refs.inquire(reader, q)
 }
 
+// NewestReceipt takes a receipt of an instruction that the signer is a party to, such as an authorisation's. It returns the
+// instruction's ending, or its newest step as of a fresh block. Otherwise it fails with a *StaleStepError.
+func (c *Client) NewestReceipt(ctx context.Context, signer instruction.Signer, r *receipt.Receipt) (*receipt.Receipt, error) {
+	if r.Outcome.Ended() {
+		return r, nil
+	}
+	q := &inquiry{in: r.Instruction, found: r, asked: freshnessOf(ctx).asked}
+	if err := (search{c.refs, signer}).bringUpToDate(ctx, []*inquiry{q}); err != nil || q.failure != nil {
+		return nil, &StaleStepError{r, cmp.Or(err, q.failure)}
+	}
+	return q.found, nil
+}
+
 // bringUpToDate finds the newest receipts of instructions that have had a step, as of a block that is fresh for them all.
 func (s search) bringUpToDate(ctx context.Context, all []*inquiry) error {
 	last := slices.MaxFunc(all, func(a, b *inquiry) int { return cmp.Compare(a.asked, b.asked) })

@@ -142,7 +142,7 @@ func newestReceipt(ctx context.Context, c *client.Client, signer instruction.Sig
 		if err != nil {
 			return nil, err
 		}
-		return proof.Receipt, nil
+		return c.NewestReceipt(ctx, signer, proof.Receipt)
 	}
 	status, err := c.Status(ctx, signer, ref)
 	if err == nil && status.Receipt == nil {

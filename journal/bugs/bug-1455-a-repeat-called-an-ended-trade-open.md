@@ -4,7 +4,7 @@
 
 **How it showed.** One relay of four was cut off. A trade settled, and its file was submitted again. In a third of the runs that gave `open`, with status 0.
 
-**Cause.** A caller that won't wait got the first genuine step that any one relay sent. So did `RefUsedError.First` and `Void`, and TypeScript's `RefUsed.first` and `void`.
+**Cause.** A caller that won't wait got the first genuine step that any one relay sent. So did `RefUsedError.First` and `Void`, and TypeScript's `RefUsed.first` and `void`. And `approve` and a repeated `cancel` took the step in one node's authorisation for the newest receipt of another member's trade.
 
 **Fix.** [A step from before the call is held back](../open-now.md) until a fresh read has found the newest receipt. If that fails, the answer is undecided: a `*StaleStepError` in Go, and `Undecided` in TypeScript. A command that waits for the ending goes on waiting, and no longer saves such a step over a saved receipt.
 
