@@ -10,7 +10,7 @@
 
 **Fix.** `void`, a `VOID` line and a repeated `cancel` or `release` search the member's history again, from its newest outcome back. They read the last 65,536 outcomes or fail, unless those are pruned, and older ones for 5 s. Release 0.2 read at most 65,536, and gave up after 5 s. A note says what was left out.
 
-**Cost.** `void` reads that history: little for most members, and over 5 s for the largest.
+**Cost.** `void` reads that history: with 30,000 outcomes on loopback it took 1.0 and 1.3 s, where release 0.3 took 0.4 and 0.5 s. For the largest members it takes over 5 s.
 
 **What is left.** The trade may lie beyond the search, or may still be on its way when the other signer voids. Both need a joint signature to use a ref of each signer's, and so do the clients' `Void` and `void`, which speak only of the member's own refs.
 

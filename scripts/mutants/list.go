@@ -145,7 +145,7 @@ var mutants = []mutant{
 	{"a receipt replaces the log that output goes to", "internal/storage/durable/durable_unix.go",
 		`err == nil && os.SameFile(file, target)`, `err != nil && os.SameFile(file, target)`, []string{"internal/storage/durable"}},
 	{"an amendment that is run again is made twice", "internal/desk/governance/once.go",
-		` && r.Instruction.Target == reserve.Target:`, `:`, []string{"cmd/tidewater"}},
+		` && r.Instruction.Target == proposal.DraftRef() {`, ` {`, []string{"cmd/tidewater"}},
 	{"a member is taken for no operator on the word of a node that is behind", "internal/desk/governance/accepted.go",
 		`client.AsOf(ctx, moment)`, `client.AllowStale(ctx)`, []string{"cmd/tidewater"}},
 	{"a statement ends before its day does", "internal/desk/statement/draw.go",
