@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"strings"
-
-	versionrule "github.com/tidewater-clearing/tidewater/internal/protocol/rule"
 )
 
 // These are the rules of docs/specification/supervision.md.
@@ -106,7 +104,7 @@ func (f *feeds) checkFreezes(t *Tally) {
 		for _, side := range []string{"from", "to"} {
 			accounts = append(accounts, o.text(side+"_member")+"/"+o.text(side+"_cash_account"))
 		}
-		if source, _, isPledged := strings.Cut(o.account("from"), "~pledge~"); isPledged && (versionrule.FreezeCoversPledges.HoldsIn(f.version) || refusal == accountFrozen) {
+		if source, _, isPledged := strings.Cut(o.account("from"), "~pledge~"); isPledged && (f.beganWithNewDefaults || refusal == accountFrozen) {
 			accounts = append(accounts, source)
 		}
 		bond := when(!o.is("kind", "CLAIM", "COUPON", "REPAY"), o.text("isin"))
@@ -152,7 +150,7 @@ func (f *feeds) checkClosedOut(t *Tally, order outcome, all []outcome) bool {
 	byTime, member := func(o outcome, at int64) int { return cmp.Compare(o.at(), at) }, order.text("subject")
 	first, _ := slices.BinarySearchFunc(all, order.at(), byTime)
 	later, _ := slices.BinarySearchFunc(all, order.at()+1, byTime)
-	endsUnapproved := versionrule.CloseOutIsAReview.HoldsIn(f.version) || all[len(all)-1].said() == closedOut
+	endsUnapproved := f.beganWithNewDefaults || all[len(all)-1].said() == closedOut
 	hasAgreed := func(o outcome) bool { return o.hasAgreed(member) || endsUnapproved && o.isUnapproved(member) }
 	if first == 0 || !hasAgreed(all[first-1]) {
 		return slices.ContainsFunc(all[first:later], hasAgreed)

@@ -76,8 +76,9 @@ type turn struct {
 
 type feeds struct {
 	roles genesis.Roles
-	// version is the protocol's as the chain began. The feeds don't show an upgrade, so a later version's rules may hold too.
-	version uint32
+	// beganWithNewDefaults says that the chain has always had protocol version 5's freezes and close-outs. The feeds don't show
+	// an upgrade, so otherwise either rule may hold.
+	beganWithNewDefaults bool
 	// outcomes has each once, in order of time, and byName those of each instruction.
 	outcomes []outcome
 	byName   map[string][]outcome
@@ -88,7 +89,7 @@ type feeds struct {
 // CheckFeeds judges locks and defaults. The input has a JSON object for each member, with its whole feed as "outcomes". It
 // must have every supervisor, every issuer that repays, and every member that a lock or a default concerns.
 func CheckFeeds(file *genesis.File, input io.Reader) (*Findings, error) {
-	f := &feeds{roles: file.Roles, version: file.Version.Number(), byName: map[string][]outcome{}, changes: map[fact][]turn{}}
+	f := &feeds{roles: file.Roles, beganWithNewDefaults: file.Version.Number() >= genesis.Version5, byName: map[string][]outcome{}, changes: map[fact][]turn{}}
 	if err := f.read(input); err != nil {
 		return nil, err
 	}
