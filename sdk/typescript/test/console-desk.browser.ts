@@ -39,6 +39,24 @@ test("the console's long lists, closing legs and silent validators", { timeout: 
     assert.match(await page.innerText("#page .facts"), /From\s+.+ \(4\), account 1\s+To\s+.+ \(1\), account 1[^]*99.55 USD/);
   });
 
+  await t.test("shows a lock's price and agent, in the list and in its receipt", async () => {
+    const terms = `--from 3/1 --to 4/1 --isin XS0000000017 --quantity 800 --currency EUR --agent 1 --deliver-hash ${"1a".repeat(32)} --return-hash ${"2b".repeat(32)} --no-wait`;
+    as(3, `deliver --ref LS-1 --common-ref DEAL-1 --amount 198750.00 ${terms}`);
+    as(4, `receive --ref LB-1 --common-ref DEAL-1 --amount 198750.00 ${terms}`);
+    as(3, `deliver --ref LS-2 --common-ref DEAL-2 --amount 59000.00 ${terms}`);
+    as(4, `receive --ref LB-2 --common-ref DEAL-2 --amount 5900.00 ${terms}`);
+    as(3, "void --ref V");
+    await page.click("header >> text=Desk");
+    await page.click("button:text-is('Close')");
+    await page.fill("#token", as(3, `token --node ${devnet.nodes()[Number(watched)]}`).trim());
+    await page.press("#token", "Enter");
+    await shows(page, ".listing tr", /^LS-1.*198,750.00 EUR outside the ledger.*Locked: awaiting its agent, .+ \(1\)/);
+    await shows(page, ".listing tr", /^LS-2.*nearly matches LB-2, which has another outside payment$/);
+    await page.click("text=LS-1");
+    await shows(page, "#page .banner", "Verified step: locked");
+    assert.match(await page.innerText("#page .facts"), /account for locks[^]*Price, paid outside\s+198,750.00 EUR\s+Paid through\s+.+ \(1\)\s+Common ref\s+DEAL-1/);
+  });
+
   await t.test("warns of a validator that has frozen beside its ledger node", async () => {
     const ledgerNode = execFileSync("pgrep", ["-f", `ledger-node .*${devnet.directory}/validators/${watched}$`], { encoding: "utf8" }).trim();
     const validator = Number(execFileSync("ps", ["-o", "ppid=", "-p", ledgerNode], { encoding: "utf8" }));

@@ -300,6 +300,7 @@ test("the console", { timeout: 600_000 }, async (t) => {
       await advances(page);
     }
     await shows(page, "#verdict", "Stalled");
+    await shows(page, "#reason", /The last block became final \d+ s ago/);
     await shows(page, "#reason", "no quorum");
     const stuck = await finalHeight(page);
     await shows(page, "[data-quorum=no] #stake-share", "60.0%");
@@ -318,6 +319,9 @@ test("the console", { timeout: 600_000 }, async (t) => {
   await step("says so when its own node is gone, and comes back with it", async () => {
     devnet.obey(`kill ${watched}`);
     await shows(page, "#verdict", "Node unreachable");
+    await shows(page, "#clock-lag", "not known");
+    const age = async () => Number.parseInt(await page.innerText("#last-final"));
+    for (const first = await age(); (await age()) < first + 2; ) await page.waitForTimeout(200);
     await shows(list, ".listing tr", /^validator0relayunknown/);
     await search(list, settledIn.height);
     await shows(list, "#page", "This node is not answering");

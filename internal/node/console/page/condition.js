@@ -16,13 +16,26 @@ function announce(condition, reason, absent = "") {
   byId("trouble").hidden = !byId("overview").hidden || condition === "healthy";
 }
 
+/** heard is the node's last answer, when it came by this machine's clock, and when its newest block became final by its own. */
+let heard;
+
+/** nowAtNode goes on while the node is silent, so that its last figures grow old. */
+export const nowAtNode = () => heard.overview.now_ms + Date.now() - heard.atMs;
+
+const sinceLastFinal = () => (heard.finalAtMs ? ago(nowAtNode() - heard.finalAtMs) : "–");
+
 export function drawUnreachable() {
-  announce("unreachable", "This node is not answering, so what is shown is old. The network may be fine: any other validator has a console too.");
+  const age = heard ? ` It last answered ${ago(Date.now() - heard.atMs)}.` : "";
+  announce("unreachable", `This node is not answering, so what is shown is old.${age} The network may be fine: any other validator has a console too.`);
+  if (!heard) return;
+  say("last-final", sinceLastFinal());
+  say("clock-lag", "not known");
 }
 
 function explain({ overview, final, network }) {
   const reason = sentence(overview.reason);
-  if (overview.condition === "stalled") return `${reason} Nothing final is lost, and the chain resumes by itself.`;
+  const since = heard.finalAtMs ? ` The last block became final ${sinceLastFinal()}.` : "";
+  if (overview.condition === "stalled") return `${reason}${since} Nothing final is lost, and the chain resumes by itself.`;
   if (overview.condition !== "healthy" || reason) return reason;
   const recent = final.filter((block) => !closes(block)).slice(-recentBlocks);
   if (recent.length === 0) return "Waiting for a block to become final.";
@@ -58,17 +71,18 @@ function drawClock({ current, settlement_clock: clock }) {
 
 export function drawCondition(view) {
   const { overview } = view;
+  const final = overview.current && view.final.at(-1);
+  if (heard?.overview !== overview) heard = { overview, atMs: Date.now(), finalAtMs: final?.final_at_ms };
   // The count of stake can fall a moment before the node's condition does.
   const isAtRisk = overview.low_on_stake || (overview.relay && quorumMargin(view).quorum === "no");
   const condition = overview.validator_silent ? "silent" : overview.condition;
   announce(condition === "healthy" && isAtRisk ? "at_risk" : condition, explain(view), whoIsAbsent(view));
   drawProposal(view);
   drawClock(overview);
-  const final = overview.current && view.final.at(-1);
   const attested = Math.max(0, ...(overview.attested ?? []).map((block) => block.height));
   say("final-height", final ? count(final.height) : "–");
   say("attested-height", attested ? count(attested) : "–");
-  say("last-final", final ? ago(overview.now_ms - final.final_at_ms) : "–");
+  say("last-final", sinceLastFinal());
 }
 
 /** quorumMargin compares in integers, since a single unit of stake can decide. */

@@ -109,6 +109,8 @@ function whyOpen({ step, fields, closing, heldBy, cancellationRequestedBy }, me)
     "failing for lack of securities": `Failing: ${who(seller)} lacked the securities at the cut-off`,
     "failing for lack of cash": `Failing: ${who(payer)} lacked the cash at the cut-off`,
     "awaiting a linked trade": `Awaiting ${[fields.with, fields.after].filter(Boolean).join(" and ") || "a linked trade"}`,
+    locked: fields.agent && `Locked: awaiting its agent, ${who(fields.agent)}`,
+    "being paid": fields.agent && `Being paid by its agent, ${who(fields.agent)}`,
     standing: "Sweeps at each cut-off",
     failing: "Failing: it waits for the next business day, or for an obstacle to pass",
   };
@@ -121,13 +123,14 @@ export const addressOfRef = (ref) => `#/ref/${encodeURIComponent(ref)}`;
 const matchingTerms = {
   from_account: "delivering account", to_account: "receiving account", isin: "bond", quantity: "quantity", currency: "currency", amount: "amount",
   trade_date: "trade date", due: "settlement date", closing_due: "closing date", closing_amount: "closing amount",
+  outside_currency: "outside payment", outside_amount: "outside payment", agent: "outside payment", deliver_hash: "outside payment", return_hash: "outside payment",
 };
 
 /** nearMiss names the other side that differs from an unmatched one in the fewest terms, if that is one or two. */
 function nearMiss({ step, fields: ours }, all) {
   const isOtherSide = (other) => other.step === step && other.fields.kind[0] !== ours.kind[0] && ["from_member", "to_member"].every((name) => other.fields[name] === ours[name]);
   const differences = (theirs) => [
-    ...Object.keys(matchingTerms).filter((name) => ours[name] !== theirs[name]).map((name) => matchingTerms[name]),
+    ...new Set(Object.keys(matchingTerms).filter((name) => ours[name] !== theirs[name]).map((name) => matchingTerms[name])),
     ...["common_ref", "from_client", "to_client"].filter((name) => ours[name] && theirs[name] && ours[name] !== theirs[name]).map((name) => name.replace("_", " ")),
   ];
   const misses = step === "unmatched" ? all.filter(isOtherSide).map(({ fields }) => ({ ref: fields.ref, differs: differences(fields) })) : [];
@@ -145,8 +148,9 @@ function asItSettles({ fields, closing, sellersAmount }) {
   return { ...rest, from_member: to_member, from_account: to_account, to_member: from_member, to_account: from_account, amount: closing_amount, due: closing_due };
 }
 
-function figuresOf(network, { kind, isin, quantity, currency, amount: units = 0 }) {
+function figuresOf(network, { kind, isin, quantity, currency, amount: units = 0, agent, outside_currency: outsideCurrency, outside_amount: outsideUnits }) {
   const [bonds, cash] = [isin && `${amount(network, quantity, isin)} ${isin}`, currency && `${amount(network, units, currency)} ${currency}`];
+  if (agent) return [bonds, `${amount(network, outsideUnits, outsideCurrency)} ${outsideCurrency} outside the ledger, through ${firm(agent)}`];
   if (kind === "SWEEP") return [`all but ${cash}`];
   return ["COUPON", "REPAY"].includes(kind) ? [`${cash} for every ${bonds}`] : [bonds, units > 0 && cash];
 }

@@ -11,10 +11,15 @@ export const banner = (kind, title, detail) => html("p", { class: `banner ${kind
 const effects = { CANCEL: "the trade is cancelled", HOLD: "put on hold", RELEASE: "released", MODIFY: "changed", APPROVE: "approved",
   AMEND: "the amendment is accepted", ADD_USER: "the user has these rights", REVOKE_USER: "the user is revoked" };
 
-/** mayHaveSwept is true of the endings that a standing sweep can have. They don't say what it has moved. */
-const mayHaveSwept = ({ kind, outcome }) => kind === "SWEEP" && ["cancelled", "lapsed", "not permitted"].includes(outcome);
+/** A sweep's ending doesn't say what it has moved. Only the refusals that it gets as it enters prove that it has moved nothing. */
+const refusalsOnEntry = ["expired", "ref already used", "unknown member", "member suspended", "unknown account", "unknown currency", "limit reached",
+  "the links contradict each other", "too many open instructions"];
+const mayHaveSwept = ({ kind, outcome }) => kind === "SWEEP" && !refusalsOnEntry.includes(outcome);
 
 function headline({ outcome, step, progress, file }) {
+  if (outcome === "settled" && file.kind === "UNLOCK") {
+    return banner("settled", `Verified: ${file.secret ? "unlocked" : "delivered unpaid"}`, "The trade’s own receipt says where its bonds have gone.");
+  }
   if (outcome === "settled" && !file.quantity && !file.amount) return banner("settled", `Verified: ${effects[file.kind] ?? "done"}`, "It took effect, and moved nothing itself.");
   if (outcome === "settled" && progress?.closing) return banner("settled", "Verified: settled", "This is the repo’s closing leg. It is final, and can never be undone.");
   if (outcome === "settled") return banner("settled", "Verified: settled", "It is final, and can never be undone.");
@@ -50,8 +55,14 @@ function figures(network, { instruction: { terms }, progress, moved, step, outco
   const [now, inAll, instructed] = [moved, progress?.total ?? moved, { ...securities, ...cash, ...(progress?.closing && { amount: terms.schedule.closingAmount }) }].map(both);
   const { closingDue, closingAmount } = terms.schedule ?? {};
   return [["Leg", progress?.closing && "the closing leg"], ["Closes", closingDue && `${utc(closingDue)}, for ${money(closingAmount)}`],
-    ["Moved", now || "nothing"], ["In all", inAll !== now && inAll], ["Instructed", instructed !== now && instructed]];
+    ["Moved", now || setAside[step ?? outcome] || "nothing"], ["In all", inAll !== now && inAll], ["Instructed", instructed !== now && instructed], ...outsidePayment(network, terms)];
 }
+
+const setAside = { locked: "nothing to the buyer: the bonds have gone to the seller’s account for locks", "returned to the seller": "the bonds back from the seller’s account for locks" };
+
+const outsidePayment = (network, { lock, schedule }) => (lock
+  ? [["Price, paid outside", `${amount(network, lock.amount, lock.currency)} ${lock.currency}`], ["Paid through", network.firm(String(lock.agent))], ["Common ref", schedule.commonRef]]
+  : []);
 
 const ifRetired = ({ isByRetiredTable }, advice) =>
   (isByRetiredTable ? html("p", { class: "problem" }, `The validators’ table that signed it has retired, so it is only as good as those old keys are secret. ${advice}`) : "");

@@ -1,5 +1,6 @@
 // Presence, the wait and throughput over the last minutes, by the node's clock.
 
+import { nowAtNode } from "./condition.js";
 import { closes } from "./blocks.js";
 import { byId, count, keepsLedger, percent, say, sentence, svg, whyNoLedger } from "./elements.js";
 
@@ -11,7 +12,7 @@ const gapMs = 8_000;
 const margin = { left: 40, top: 6, bottom: 20 };
 
 export function drawTrends({ overview, network, final, samples }) {
-  const end = overview.now_ms;
+  const end = nowAtNode();
   const known = end - (final[0]?.final_at_ms ?? end);
   const span = spans.findLast((each) => known >= 0.75 * each) ?? spans[0];
   const period = { start: end - span, end, gap: Math.max(gapMs, 2 * network.parameters.block_interval_ms) };

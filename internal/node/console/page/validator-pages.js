@@ -53,7 +53,7 @@ function rollCalls(calls) {
   return card("Presence",
     html("p", { class: "figure small" }, html("strong", {}, percent(answered / calls.length, 0)), `of the last ${count(calls.length)} roll calls`),
     html("div", { class: "strip", "aria-hidden": "true" }, ...calls.map(mark)),
-    note(`From ${utc(calls[0].at_ms)} until now. Brown marks a roll call that it didn’t answer in time.`));
+    note(`From ${utc(calls[0].at_ms)} until ${utc(calls.at(-1).at_ms)}, which is the last that this node has. Brown marks a roll call that it didn’t answer in time.`));
 }
 
 export async function validatorPage(view, index) {
