@@ -98,6 +98,7 @@ func TestARefInItsOtherUnicodeFormIsNotPaidAgain(t *testing.T) {
 	transfer := "transfer --key 1.key --from 1/0 --to 2/0" + bonds + "5 --ref "
 	expect(transfer+composed, "outcome settled", "")
 	expect(transfer+decomposed, "", "is also spelt")
+	expect("transfer --key 1.key --key 2.key --ref D --cosigner-ref "+decomposed+trade, "", "is also spelt")
 	c := startService(t, ".", "--key 1.key")
 	for _, ref := range []string{decomposed, "0042"} {
 		c.expect("/v1/instructions", "["+jsonTransfer(ref, `,"quantity":5`)+"]", 400, "--exact-refs")
@@ -149,5 +150,18 @@ func TestTheCashAgentsRoutineTakesOffEachDaysSweep(t *testing.T) {
 	}
 	if total := expect("total --key 2.key --asset USD", "outcome settled", ""); strings.Contains(total, "total_amount") {
 		t.Errorf("all has been paid out, and yet:\n%s", total)
+	}
+}
+
+func TestAnAgentsApproverIsShownTheTradeThatItIsToPayFor(t *testing.T) {
+	_, expect := openDesk(t)
+	expect("user add --key 2.key --ref U --name anna --role instruct --public-key "+expect("keygen user --plain --member 2 --out anna.key", "", ""), "outcome settled", "")
+	lock := fmt.Sprintf(" --ref LOCK --from 1/0 --to 3/0 --currency EUR --amount 9000.00 --common-ref DEAL --agent 2 --no-wait --deliver-hash %v --return-hash %v%s800",
+		ledgertest.Secrets[0].Hash(), ledgertest.Secrets[1].Hash(), bonds)
+	expect("deliver --key 1.key"+lock, "unmatched", "")
+	expect("receive --key 3.key"+lock, "locked", "")
+	expect("start-payment --key anna.key --ref A-1 --target LOCK --target-sender 1 --no-wait", "awaiting approval", "")
+	if told := toldBy(t, "approve A-1 --key 2.key"); !strings.Contains(told, "outside_amount 9000.00") {
+		t.Error(told)
 	}
 }

@@ -353,7 +353,12 @@ func (t *tally) noteError(line *lineOutcome, err error) *receipt.Receipt {
 // print lists the lines that need a person's attention, and then the totals.
 func (f *fileSubmission) print(command *cobra.Command) error {
 	t, output := &f.tally, command.OutOrStdout()
-	if f.json {
+	if f.json && t.Unknown > 0 {
+		return cli.PrintJSON(output, struct {
+			Status string `json:"status"`
+			*tally
+		}{"undecided", t})
+	} else if f.json {
 		return cli.PrintJSON(output, t)
 	}
 	for _, line := range t.Lines {

@@ -28,11 +28,8 @@ func TestWithoutAnAnswerEverySendingCommandSaysUndecided(t *testing.T) {
 	} {
 		for _, nodes := range []string{"", " --node 127.0.0.1:1"} { // This may be the repeat of a run that did reach a node.
 			output, err := runLine(t.Context(), line+" --json --timeout 200ms"+nodes)
-			var said struct {
-				Status, Ref string
-				Unknown     int
-			}
-			if cli.StatusOf(err) != cli.Undecided || json.Unmarshal([]byte(output), &said) != nil || said.Status != "undecided" && said.Unknown != 1 {
+			var said struct{ Status, Ref string }
+			if cli.StatusOf(err) != cli.Undecided || json.Unmarshal([]byte(output), &said) != nil || said.Status != "undecided" {
 				t.Errorf("%s%s: status %d for %v, and\n%s", line, nodes, cli.StatusOf(err), err, output)
 			}
 			if strings.Contains(line, "--ref") && !strings.Contains(line, "--ref "+said.Ref+" ") {

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/text/unicode/norm"
+
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
 
@@ -45,6 +47,8 @@ func (d *Desk) ReadInstruction(m *Message) (instruction.Instruction, Faults, err
 		r.fail("REFE", "%s must have 1 to %d characters.", pick(m.Kind == WithdrawalRequest, "EndToEndId", "TxId"), instruction.MaxRefLength)
 	} else if r.in.Ref == noReference && m.Kind != WithdrawalRequest {
 		r.fail("REFE", "The TxId can't be NONREF, since no request could name the trade.")
+	} else if !norm.NFC.IsNormalString(r.in.Ref) {
+		r.fail("REFE", "The id is not in Unicode's composed form, and in that it would be another. Ask for the status of both before you send it anew.")
 	}
 	switch m.Kind {
 	case PledgeInstruction:
