@@ -52,6 +52,12 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} can't tell how far the chain is, and answers no question about the present. Its /health says why."}
 
+      - alert: TidewaterOldProtocol
+        expr: tidewater_protocol_version < tidewater_supported_version
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} follows an old protocol version, which has faults that can give a trade the wrong ending."}
+
       - alert: TidewaterEvidence
         expr: delta(tidewater_evidence[1h]) > 0
         labels: {severity: page}

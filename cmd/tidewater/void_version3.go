@@ -4,12 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
-	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 )
 
 // Before protocol version 4 a cosigner has no ref, and knows a draft only by its sender's. Nothing on the network shows
@@ -18,10 +16,10 @@ import (
 // checkNoOlderCosignatures fails for as long as anything that was cosigned before version 4 can enter the ledger.
 func checkNoOlderCosignatures(ctx context.Context, c *client.Client) error {
 	history := c.Verifier().History()
-	if history.Latest().Version < genesis.Version4 {
+	began, hasBegun := history.StartOf(genesis.Version4)
+	if !hasBegun {
 		return errors.New("a draft of that ref that you have cosigned for another member can still settle. Before protocol version 4, only its sender can void it")
 	}
-	began := startOfVersion4(history)
 	if began == 0 {
 		return nil
 	}
@@ -33,17 +31,4 @@ func checkNoOlderCosignatures(ctx context.Context, c *client.Client) error {
 		return fmt.Errorf("a draft of that ref that you cosigned for another member before protocol version 4 can still settle until %s, unless its sender voids it", formatTime(end))
 	}
 	return nil
-}
-
-// startOfVersion4 returns the time of the upgrade in Unix milliseconds, or 0 if the network was founded in that version.
-func startOfVersion4(history *epoch.History) int64 {
-	if first, _ := history.Epoch(0); first.Version >= genesis.Version4 {
-		return 0
-	}
-	for _, handover := range history.Handovers(0, math.MaxInt) {
-		if next, _ := history.Epoch(handover.Change.Number); next.Version >= genesis.Version4 {
-			return int64(handover.Header.Time)
-		}
-	}
-	return 0
 }

@@ -7,39 +7,43 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
 )
 
-// readsPerHoldersPage bounds the work of a page. Each read holds execution up for as long as a page of positions does.
+// readsPerHoldersPage is the work after which a page ends with the member that it has reached. Each read holds execution
+// up for as long as a page of positions does.
 const readsPerHoldersPage = 128
 
-// ListHolders lists how much of an asset the members hold, in the order of their admission. A member may have several
-// rows in turn, which add up. No row names an account. The listing's Limit is how many positions are read at a time.
+// ListHolders lists how much of an asset the members hold, in the order of their admission. The listing's Limit is how
+// many positions are read at a time.
+//
+// An issuer may learn each member's sum, and nothing of its accounts. So a page begins and ends between members, whatever
+// its token says, and a sum that is too large for one row fills as many as it needs.
 func (l *Ledger) ListHolders(listing Listing, asset string) (Page[Holding], error) {
-	at, next, err := l.resume(listing.Token)
+	at, start, err := l.resume(listing.Token)
 	if err != nil {
 		return Page[Holding]{}, err
 	}
 	var items []Holding
-	index, room, members := at.Assets.Index(state.AssetCode(asset)), new(entryRoom), uint64(len(at.Members.List))
-	for reads := 0; reads < readsPerHoldersPage && next.number < members; reads++ {
-		holder := instruction.Account{Member: at.Members.List[next.number].ID}
-		wanted := state.Span{From: next.from, End: state.Position{Account: math.MaxUint64, Asset: state.UnknownAsset}}
-		entries, read := l.entriesAt(l.locked, room, at, holder.Member, wanted, listing.Limit)
-		for _, held := range entries {
-			switch last := len(items) - 1; {
-			case held.Asset != index:
-			case last >= 0 && items[last].Account == holder && held.Quantity <= state.MaxPosition-items[last].Quantity:
-				items[last].Quantity += held.Quantity
-			default:
-				items = append(items, Holding{holder, asset, held.Quantity})
+	index, room, reads := at.Assets.Index(state.AssetCode(asset)), new(entryRoom), 0
+	for number := start.number; number < uint64(len(at.Members.List)); number++ {
+		if reads >= readsPerHoldersPage {
+			return Page[Holding]{at.Height, items, l.finish(at, &bookmark{number: number})}, nil
+		}
+		sum := Holding{Account: instruction.Account{Member: at.Members.List[number].ID}, Asset: asset}
+		for entries := range l.readsOf(room, at, sum.Account.Member, everyPosition, listing.Limit) {
+			reads++
+			for _, held := range entries {
+				if held.Asset != index {
+					continue
+				}
+				if sum.Quantity += held.Quantity; sum.Quantity > state.MaxPosition { // Neither is over 2^63 - 1.
+					items, sum.Quantity = append(items, Holding{sum.Account, asset, state.MaxPosition}), sum.Quantity-state.MaxPosition
+				}
 			}
 		}
-		if next.from = read.End; read == wanted {
-			next = bookmark{number: next.number + 1}
+		if sum.Quantity > 0 {
+			items = append(items, sum)
 		}
 	}
-	if next.number >= members {
-		return Page[Holding]{at.Height, items, l.finish(at, nil)}, nil
-	}
-	return Page[Holding]{at.Height, items, l.finish(at, &next)}, nil
+	return Page[Holding]{at.Height, items, l.finish(at, nil)}, nil
 }
 
 // ListFrozen lists the frozen accounts, which have no asset, and then the frozen bonds, which have no account.

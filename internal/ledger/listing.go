@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
+	"iter"
 	"math"
 	"slices"
 	"strings"
@@ -50,6 +51,8 @@ type Listing struct {
 	Member uint64
 	// Account, if not empty, is the one account whose positions to list.
 	Account string
+	// Shows, if not nil, says which accounts' positions the reader may see. No page or token tells of any other.
+	Shows func(instruction.Account) bool
 	// Only, if not nil, is the one counterparty whose instructions to list.
 	Only *uint64
 	// Refs, if there are any, are those of the only instructions to list, whoever has sent them.
@@ -140,7 +143,7 @@ func (l *Ledger) ListPositions(listing Listing) (Page[Holding], error) {
 	if err != nil {
 		return Page[Holding]{}, err
 	}
-	wanted := state.Span{From: start.from, End: state.Position{Account: math.MaxUint64, Asset: state.UnknownAsset}}
+	wanted := state.Span{From: start.from, End: everyPosition.End}
 	names, only, open := l.accountsAt(at, listing.Member, listing.Account)
 	if listing.Account != "" && !open {
 		return Page[Holding]{at.Height, nil, l.finish(at, nil)}, nil
@@ -151,12 +154,36 @@ func (l *Ledger) ListPositions(listing Listing) (Page[Holding], error) {
 			wanted.From = state.Position{Account: only}
 		}
 	}
-	entries, read := l.entriesAt(l.locked, &entryRoom{}, at, listing.Member, wanted, listing.Limit)
+	var shown []state.Entry
 	var next *bookmark
-	if read != wanted {
-		next = &bookmark{from: read.End}
+reading:
+	for entries := range l.readsOf(new(entryRoom), at, listing.Member, wanted, min(listing.Limit, math.MaxInt-1)+1) {
+		for _, entry := range entries {
+			if listing.Shows != nil && !listing.Shows(instruction.Account{Member: listing.Member, ID: names.ID(entry.Account)}) {
+				continue
+			} else if len(shown) == listing.Limit {
+				next = &bookmark{from: entry.Position}
+				break reading
+			}
+			shown = append(shown, entry)
+		}
 	}
-	return Page[Holding]{at.Height, holdings(listing.Member, entries, &names, at.Assets), l.finish(at, next)}, nil
+	return Page[Holding]{at.Height, holdings(listing.Member, shown, &names, at.Assets), l.finish(at, next)}, nil
+}
+
+var everyPosition = state.Span{End: state.Position{Account: math.MaxUint64, Asset: state.UnknownAsset}}
+
+// readsOf yields a span's entries as they were after a layer's block, at most limit at a time. Execution can go on between two reads.
+func (l *Ledger) readsOf(room *entryRoom, at *layer, member uint64, wanted state.Span, limit int) iter.Seq[[]state.Entry] {
+	return func(yield func([]state.Entry) bool) {
+		for {
+			entries, read := l.entriesAt(l.locked, room, at, member, wanted, limit)
+			if !yield(entries) || read == wanted {
+				return
+			}
+			wanted.From = read.End
+		}
+	}
 }
 
 // accountsAt returns a directory that can name the accounts which a member had after a committed layer's block. It also

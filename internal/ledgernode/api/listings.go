@@ -62,15 +62,12 @@ func (s *Server) ListPositions(ctx context.Context, request *v1.ListPositionsReq
 		if request.Account != "" && !view.ShowsAccount(instruction.Account{Member: member, ID: request.Account}) {
 			return nil, errOtherAccounts
 		}
-		page, err := s.backend.Ledger.ListPositions(ledger.Listing{Member: member, Account: request.Account, Token: request.PageToken, Limit: positionsPerPage})
+		page, err := s.backend.Ledger.ListPositions(ledger.Listing{Member: member, Account: request.Account, Shows: view.ShowsAccount, Token: request.PageToken, Limit: positionsPerPage})
 		response := &v1.ListPositionsResponse{Stage: v1.Stage_STAGE_FINAL, Height: page.Height, NextPageToken: page.Next}
 		if request.Account != "" {
 			response.CashAccount = new(s.backend.Ledger.CashAccountOf(instruction.Account{Member: member, ID: request.Account}))
 		}
 		for _, holding := range page.Items {
-			if !view.ShowsAccount(holding.Account) {
-				continue
-			}
 			response.Positions = append(response.Positions, &v1.Position{Account: holding.Account.ID, Asset: holding.Asset, Quantity: holding.Quantity})
 		}
 		return response, err

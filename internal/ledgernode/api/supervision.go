@@ -8,13 +8,15 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 )
 
-var errNoHolders = errors.New("only a supervisor, or a bond's issuer once the notice of its assignment has run, may list holders, and not with a key for some accounts")
+var errNoHolders = errors.New("only a supervisor, or a bond's issuer once the notice has run since its assignment and since protocol version 4 began, may list holders, and not with a key for some accounts")
 
 // subjectOf returns the member that a call asks to read in place of its caller, or nil.
 func subjectOf(call connect.CallInfo) (*uint64, error) {
@@ -47,12 +49,20 @@ func (s *Server) listHolders(ctx context.Context, request *v1.ListPositionsReque
 	}
 	// It reads all positions, so it waits with the forecasts, and holds up no listing.
 	return listIn(ctx, s, s.forecasting, func(member uint64, view ledger.View) (*v1.ListPositionsResponse, error) {
-		if !view.ShowsAll() || !s.backend.Ledger.Membership().MaySeeHolders(member, request.HoldersOf, s.backend.Now().UnixMilli()) {
+		if !view.ShowsAll() || !s.maySeeHolders(member, request.HoldersOf) {
 			return nil, errNoHolders
 		}
 		page, err := s.backend.Ledger.ListHolders(ledger.Listing{Token: request.PageToken, Limit: positionsPerPage}, request.HoldersOf)
 		return withOwners(page), err
 	})
+}
+
+// maySeeHolders also has every issuer wait out the notice after protocol version 4 has begun. An assignment before that
+// had none, and the ledger can't tell which bonds had one lately.
+func (s *Server) maySeeHolders(member uint64, asset string) bool {
+	final, now := s.backend.Ledger.Membership(), s.backend.Now().UnixMilli()
+	began, hasBegun := epoch.HistoryOf(s.backend.Network).StartOf(genesis.Version4)
+	return hasBegun && now > began+final.Roles().KeyRecoveryDelay().Milliseconds() && final.MaySeeHolders(member, asset, now)
 }
 
 func (s *Server) listFrozen(ctx context.Context, request *v1.ListPositionsRequest) (*v1.ListPositionsResponse, error) {

@@ -28,6 +28,18 @@ tests:
         exp_samples:
           - {labels: '{alertname="TidewaterOnStandby",instance="on"}', value: 1}
           - {labels: '{alertname="TidewaterNoStandby",instance="lost"}', value: 1}
+  - name: One network is on an old protocol version, and one on the newest.
+    interval: 15s
+    input_series:
+      - {series: 'tidewater_protocol_version{job="tidewater",instance="old"}', values: 3x60}
+      - {series: 'tidewater_supported_version{job="tidewater",instance="old"}', values: 5x60}
+      - {series: 'tidewater_protocol_version{job="tidewater",instance="new"}', values: 5x60}
+      - {series: 'tidewater_supported_version{job="tidewater",instance="new"}', values: 5x60}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 11m
+        exp_samples:
+          - {labels: '{alertname="TidewaterOldProtocol",instance="old"}', value: 1}
   - name: One gateway is down, one is unhealthy, and one is well.
     interval: 15s
     input_series:

@@ -397,3 +397,17 @@ func (h *History) missing(electorate chain.Electorate) error {
 	}
 	return fmt.Errorf("%v: %w", electorate, chain.ErrUnknownElectorate)
 }
+
+// StartOf returns the time in Unix milliseconds at which the network reached a protocol version, or 0 if it was founded
+// in that or a later one.
+func (h *History) StartOf(version uint32) (time int64, hasBegun bool) {
+	if first, _ := h.Epoch(0); first.Version >= version {
+		return 0, true
+	}
+	for _, handover := range h.Handovers(0, math.MaxInt) {
+		if next, _ := h.Epoch(handover.Change.Number); next.Version >= version {
+			return int64(handover.Header.Time), true
+		}
+	}
+	return 0, false
+}
