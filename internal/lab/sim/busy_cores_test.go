@@ -79,7 +79,7 @@ func TestRowsAreOnTimeOnBusyCoresWhileAFifthLiesAndFloods(t *testing.T) {
 // The relay can follow 9,000 rows a second on its 0.15 core, since it does come back.
 func TestARelayThatIsShortOfCoresIsBackWithinTwentySeconds(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, 1300, `was back after [0-9.]+s`) {
+	if openbug.Fails(t, 1300, `was back after [0-9hm.]+s`) {
 		return
 	}
 	relay := []int{0}
@@ -96,7 +96,7 @@ func TestARelayThatIsShortOfCoresIsBackWithinTwentySeconds(t *testing.T) {
 func TestABlackStartsBacklogIsGoneWithinTwentySeconds(t *testing.T) {
 	testkit.Slow(t)
 	t.Parallel()
-	if openbug.Fails(t, 1405, `a row waits until [0-9.]+s after the restart`) {
+	if openbug.Fails(t, 1405, `a row waits until [0-9hm.]+s after the restart`) {
 		return
 	}
 	const darkness = 20 * time.Second
