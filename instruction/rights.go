@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tidewater-clearing/tidewater/internal/protocol/rule"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
 
@@ -77,16 +78,15 @@ func (r *Rights) HasAllAccounts() bool { return len(r.Accounts) == 0 }
 // HasAccount reports whether the user may use its member's account with an identifier. A pledge account goes with
 // the one that it is pledged from.
 func (r *Rights) HasAccount(id string) bool {
+	return r.HasAccountIn(uint32(rule.AliasesHaveNoInitials), id)
+}
+
+// HasAccountIn is HasAccount by the rules of a protocol version.
+func (r *Rights) HasAccountIn(version uint32, id string) bool {
 	if at := strings.LastIndex(id, pledgeSign); at >= 0 { // The first may begin in a source like A~pledge.
 		id = id[:at]
 	}
-	return slices.ContainsFunc(r.Accounts, func(pattern string) bool { return AccountFits(pattern, id) }) || r.HasAllAccounts()
-}
-
-// AccountFits reports whether an identifier is a pattern's, or starts with what comes before its closing *.
-func AccountFits(pattern, id string) bool {
-	start, isOpen := strings.CutSuffix(pattern, "*")
-	return id == pattern || isOpen && strings.HasPrefix(id, start)
+	return slices.ContainsFunc(r.Accounts, func(pattern string) bool { return AccountFitsIn(version, pattern, id) }) || r.HasAllAccounts()
 }
 
 // Append appends the rights' encoding.

@@ -121,7 +121,7 @@ Without an account, print the public key that they need to match on clients.`,
 					return fmt.Errorf("%q is not member %d's, whose aliases these are", text, d.names.Member())
 				}
 				id, err := d.names.ConcealAccount(instruction.Account(account))
-				if source, _ := instruction.Account(account).Source(); err != nil && !aliases.IsAlias(source.ID) {
+				if source, _ := instruction.Account(account).Source(); err != nil && !instruction.IsAlias(source.ID) {
 					return err
 				}
 				account.ID = cmp.Or(id, account.ID)

@@ -11,7 +11,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/cli"
-	"github.com/tidewater-clearing/tidewater/internal/desk/aliases"
 	"github.com/tidewater-clearing/tidewater/internal/desk/statement"
 )
 
@@ -180,7 +179,7 @@ func (l *takeOverList) write(output io.Writer, positions []client.Position) erro
 	hasAliases := false
 	for _, p := range positions {
 		name := l.prefix + p.Account
-		if aliases.IsAlias(p.Account) { // It meets no other, and has no room for a prefix.
+		if instruction.IsAlias(p.Account) { // It meets no other, and has no room for a prefix.
 			name, hasAliases = p.Account, true
 		}
 		if !instruction.AccountFits(l.accounts.ID, p.Account) || instruction.IsKeptForPledges(p.Account) {

@@ -123,7 +123,7 @@ func (n *Names) Under(rules string) (*Names, error) {
 
 // isPlain reports whether an identifier is the same at the desk and on the ledger.
 func (n *Names) isPlain(id string) bool {
-	return n.plain.HasAccount(id) && !IsAlias(id) && !strings.HasPrefix(id, plainSign)
+	return n.plain.HasAccount(id) && !instruction.IsAlias(id) && !strings.HasPrefix(id, plainSign)
 }
 
 // split takes off the ending of an account of pledged or locked bonds.
@@ -157,7 +157,7 @@ func (n *Names) ConcealAccount(account instruction.Account) (string, error) {
 	switch {
 	case instruction.CheckAccountID(id) != nil || instruction.IsKeptForPledges(id):
 		return "", fmt.Errorf("%q is no account's identifier", id)
-	case isMarked || n.isPlain(name) || IsAlias(name):
+	case isMarked || n.isPlain(name) || instruction.IsAlias(name):
 	case len(name) > MaxAccount:
 		return "", fmt.Errorf("%q has over %d characters, so it can have no alias: shorten it, or list it as plain", name, MaxAccount)
 	default:

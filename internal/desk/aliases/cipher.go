@@ -19,7 +19,7 @@ const (
 	// MaxAccount and MaxClient are the longest names that fit, in bytes.
 	MaxAccount, MaxClient = 24, 39
 
-	accountSign, clientSign = "A.", "C."
+	accountSign, clientSign = instruction.AliasSign, "C."
 	// tokenSize leaves at least 12 zeros after a client's name, which show that the key was the right one.
 	tokenSize = MaxClient + 12
 )
@@ -60,7 +60,7 @@ func (c *nameCipher) sealAccount(name string) string {
 
 // openAccount knows another key's alias by its bytes, since few blocks decrypt to printable text.
 func (c *nameCipher) openAccount(alias string) (name string, ok bool) {
-	if !IsAlias(alias) {
+	if !instruction.IsAlias(alias) {
 		return "", false
 	}
 	number, _ := new(big.Int).SetString(alias[len(accountSign):], 62)
@@ -69,12 +69,6 @@ func (c *nameCipher) openAccount(alias string) (name string, ok bool) {
 	}
 	name = c.decrypt(number.FillBytes(make([]byte, MaxAccount)))
 	return name, instruction.CheckAccountID(name) == nil
-}
-
-// IsAlias reports whether an identifier has the form of one.
-func IsAlias(id string) bool {
-	isOdd := func(r rune) bool { return (r < '0' || r > '9') && (r < 'a' || r > 'z') && (r < 'A' || r > 'Z') }
-	return len(id) == instruction.MaxAccountIDLength && strings.HasPrefix(id, accountSign) && !strings.ContainsFunc(id[len(accountSign):], isOdd)
 }
 
 var clientEncoding = base64.RawURLEncoding.Strict()

@@ -128,7 +128,7 @@ func (n *Names) Statement(s *statement.AccountStatement) {
 			*own = n.ShowAccount(instruction.Account{Member: s.Member, ID: *own})
 		}
 		other := instruction.Account{Member: counterparty, ID: t.CounterpartyAccount}
-		if source, _ := other.Source(); strings.HasSuffix(kind, instruction.Pledge.String()) && IsAlias(source.ID) { // Both accounts may be the owner's.
+		if source, _ := other.Source(); strings.HasSuffix(kind, instruction.Pledge.String()) && instruction.IsAlias(source.ID) { // Both accounts may be the owner's.
 			other.Member = s.Member
 		}
 		t.CounterpartyAccount = n.ShowAccount(other)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/rule"
@@ -129,8 +128,7 @@ func (n *Ledger) freezeOn(in instruction.Instruction, cash cashAccounts) instruc
 func (n *Ledger) takeOver(in instruction.Instruction) instruction.Outcome {
 	successor := instruction.Anyone
 	for _, mandate := range n.mandates {
-		prefix, isPattern := strings.CutSuffix(mandate.From.ID, "*")
-		if mandate.From == in.From || isPattern && mandate.From.Member == in.From.Member && strings.HasPrefix(in.From.ID, prefix) {
+		if mandate.From.Member == in.From.Member && instruction.AccountFitsIn(n.protocol, mandate.From.ID, in.From.ID) {
 			successor = mandate.Subject
 		}
 	}

@@ -140,7 +140,7 @@ func (n *Ledger) hasAccounts(k keyName, in instruction.Instruction) bool {
 	patterns, s := n.users[k].Accounts, n.stakeOf(k, in)
 	lacks := func(account string) bool {
 		return !slices.ContainsFunc(patterns, func(pattern string) bool {
-			return pattern == account || strings.HasSuffix(pattern, "*") && strings.HasPrefix(account, pattern[:len(pattern)-1])
+			return instruction.AccountFitsIn(n.protocol, pattern, account)
 		})
 	}
 	return len(patterns) == 0 || !s.allAccounts && !slices.ContainsFunc(s.accounts, lacks)

@@ -121,7 +121,7 @@ func (e Event) ClosedOut() (member uint32, is bool) {
 
 // locateTakeOver is LocateBoth for a TakeOver. It opens the successor's account.
 func (u *Update) locateTakeOver(p *Prepared) (from, to Place, refusal instruction.Outcome) {
-	if !u.Members.succeeds(p.By, p.From) {
+	if !u.Members.succeeds(p.By, p.From, u.Protocol) {
 		return from, to, instruction.NotPermitted
 	}
 	owner, _ := u.Members.Index(p.From.Member)

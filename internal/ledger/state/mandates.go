@@ -48,13 +48,14 @@ func (o *Oversight) EndMandates(member uint64) {
 	}
 }
 
-func (o *Oversight) succeeds(successor uint64, account instruction.Account) bool {
+func (o *Oversight) succeeds(successor uint64, account instruction.Account, version uint32) bool {
 	latest := o.mandates.entries.Get(keyOfName(account.Member, account.ID))
 	for length := range len(account.ID) + 1 {
 		if o.mandates.stems&stemBit(length) == 0 {
 			continue
 		}
-		if other := o.mandates.entries.Get(keyOfName(account.Member, account.ID[:length]+"*")); other.number > latest.number {
+		pattern := account.ID[:length] + "*"
+		if other := o.mandates.entries.Get(keyOfName(account.Member, pattern)); other.number > latest.number && instruction.AccountFitsIn(version, pattern, account.ID) {
 			latest = other
 		}
 	}

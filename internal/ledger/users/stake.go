@@ -94,7 +94,7 @@ func (s stake) amount() (amount uint64) {
 func (x *Run) hasAccountsFor(terms *instruction.Instruction, member uint64, rights *instruction.Rights) bool {
 	s := stakeOf(terms, member)
 	s.whole = s.whole || s.isBeyondAccounts(member) && rule.LocksTakeAllAccounts.HoldsIn(x.Protocol)
-	return s.isWithin(rights)
+	return s.isWithin(rights, x.Protocol)
 }
 
 // isBeyondAccounts reports whether a member is a lock's buyer, whose cash is outside the ledger and common to the whole firm, or
@@ -117,8 +117,8 @@ func (r *Register) CheckOutsideCash(in *instruction.Instruction, now int64) erro
 	return nil
 }
 
-func (s stake) isWithin(rights *instruction.Rights) bool {
-	return rights.HasAllAccounts() || !s.whole && (!s.from || rights.HasAccount(s.in.From.ID)) && (!s.to || rights.HasAccount(s.in.To.ID))
+func (s stake) isWithin(rights *instruction.Rights, version uint32) bool {
+	return rights.HasAllAccounts() || !s.whole && (!s.from || rights.HasAccountIn(version, s.in.From.ID)) && (!s.to || rights.HasAccountIn(version, s.in.To.ID))
 }
 
 func (s stake) isFreeDeliveryToAnother() bool {

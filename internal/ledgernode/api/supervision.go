@@ -60,9 +60,9 @@ func (s *Server) listHolders(ctx context.Context, request *v1.ListPositionsReque
 // maySeeHolders also has every issuer wait out the notice after protocol version 4 has begun. An assignment before that
 // had none, and the ledger can't tell which bonds had one lately.
 func (s *Server) maySeeHolders(member uint64, asset string) bool {
-	final, now := s.backend.Ledger.Membership(), s.backend.Now().UnixMilli()
+	now, notice := s.backend.Now().UnixMilli(), s.backend.Network.Genesis.Roles.KeyRecoveryDelay()
 	began, hasBegun := epoch.HistoryOf(s.backend.Network).StartOf(genesis.Version4)
-	return hasBegun && now > began+final.Roles().KeyRecoveryDelay().Milliseconds() && final.MaySeeHolders(member, asset, now)
+	return hasBegun && now > began+notice.Milliseconds() && s.backend.Ledger.Membership().MaySeeHolders(member, asset, now)
 }
 
 func (s *Server) listFrozen(ctx context.Context, request *v1.ListPositionsRequest) (*v1.ListPositionsResponse, error) {

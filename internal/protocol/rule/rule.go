@@ -15,6 +15,9 @@ const WholeTableValidatesAfterEmergency Rule = 5
 
 // Version 5: signatures, refs and rights.
 
+// AliasesHaveNoInitials lets no pattern of accounts fit an alias by its first letters. Before, A* fitted them all.
+const AliasesHaveNoInitials Rule = 5
+
 // Version 5: settlement.
 
 // CloseOutIsAReview ends a defaulter's trades at the close-out's own place in the chain, before the settlement clock goes on, and
