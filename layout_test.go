@@ -26,7 +26,7 @@ const layers = `
 	cmd/tidewater cmd/tidelab
 	cli cli/clitest
 	desk/service
-	desk/bulk desk/drafts
+	desk/bulk desk/drafts desk/shell
 	lab/bench lab/bench/report lab/adversary/live
 	migration
 	desk/gateway desk/iso20022 desk/iso20022/messagetest

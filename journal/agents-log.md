@@ -27,7 +27,7 @@ The agent was built to remember nothing. Each step had a name that followed from
 
 ## What it can't know
 
-A snapshot of a whole volume keeps the file's identity. The ledger then still shows what has started, unless a restart has undone that too. The manual says to delete the log after such a restore. Release 0.3 kept no record of ended payments, so the agent trusts it for the restarts that it had passed.
+A snapshot of a whole volume keeps the file's identity. The ledger then still shows what has started, unless a restart has undone that too. The manual says to replace the log with a copy after such a restore. Release 0.3 kept no record of ended payments, so the agent trusts it for the restarts that it had passed.
 
 ## Costs
 

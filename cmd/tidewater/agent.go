@@ -4,9 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"net"
-	"net/http"
 	"os"
 	"path/filepath"
 	"time"
@@ -18,6 +16,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/cli"
 	"github.com/tidewater-clearing/tidewater/internal/csvfile"
 	"github.com/tidewater-clearing/tidewater/internal/desk/agent"
+	"github.com/tidewater-clearing/tidewater/internal/desk/shell"
 	"github.com/tidewater-clearing/tidewater/keys"
 )
 
@@ -49,7 +48,9 @@ whatever it can't decide, with the step that ends it: most often an empty file i
 		RunE: func(command *cobra.Command, paths []string) error {
 			return a.run(command, func(_ context.Context, c *client.Client, signer instruction.Signer) error {
 				a.options.Directory, a.options.Network, a.options.Signer = paths[0], agent.Through(c), signer
-				if a.options.Log = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)); a.network != "" {
+				log, flush := shell.Log(command.ErrOrStderr())
+				defer flush()
+				if a.options.Log = log; a.network != "" {
 					return a.payOnNetwork(command)
 				}
 				return a.payByMessages(command.Context())
@@ -168,12 +169,10 @@ func (a *agentCommand) serve(ctx context.Context, beside func(context.Context) e
 	if err != nil {
 		return errors.Join(fmt.Errorf("--listen: %w", err), running.Close())
 	}
-	server := &http.Server{Handler: running.Handler(), ReadTimeout: time.Minute, WriteTimeout: time.Minute}
-	defer server.Close()
-	go server.Serve(listener)
 	a.options.Log.Info("serving /hashes and /health", "url", "http://"+listener.Addr().String())
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
+	go shell.Serve(ctx, listener, running.Handler())
 	ended := make(chan error, 1)
 	go func() { ended <- beside(ctx); stop() }()
 	err = running.Run(ctx)

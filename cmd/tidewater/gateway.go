@@ -4,10 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"net"
-	"net/http"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -15,6 +12,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/desk/gateway"
 	"github.com/tidewater-clearing/tidewater/internal/desk/iso20022"
+	"github.com/tidewater-clearing/tidewater/internal/desk/shell"
 )
 
 func newGatewayCommand() *cobra.Command {
@@ -38,7 +36,8 @@ record is DIR/state. If that is lost, --replay-from writes the confirmations and
 				return err
 			}
 			return d.run(command, func(_ context.Context, c *client.Client, signer instruction.Signer) error {
-				log := slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+				log, flush := shell.Log(command.ErrOrStderr())
+				defer flush()
 				g, err := gateway.Open(gateway.Options{Directory: paths[0], Genesis: file, Signer: signer, Settings: settings, Network: c, Aliases: d.names, Log: log, ReplayFrom: replayFrom})
 				if err != nil {
 					return err
@@ -68,10 +67,10 @@ func runGateway(ctx context.Context, g *gateway.Gateway, admin string) error {
 		if err != nil {
 			return fmt.Errorf("--admin: %w", err)
 		}
-		server := &http.Server{Handler: g.Monitoring(), ReadTimeout: time.Minute, WriteTimeout: time.Minute}
 		g.Log.Info("serving /health and /metrics", "admin", listener.Addr())
-		defer server.Close()
-		go server.Serve(listener)
+		serving, stop := context.WithCancel(ctx)
+		defer stop()
+		go shell.Serve(serving, listener, g.Monitoring())
 	}
 	return g.Run(ctx)
 }

@@ -23,6 +23,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/desk/bulk"
 	"github.com/tidewater-clearing/tidewater/internal/desk/drafts"
 	"github.com/tidewater-clearing/tidewater/internal/desk/service"
+	"github.com/tidewater-clearing/tidewater/internal/desk/shell"
 	"github.com/tidewater-clearing/tidewater/internal/desk/statement"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
@@ -53,7 +54,9 @@ killed at any moment: send the same request again, and nothing settles twice.`,
 				return fmt.Errorf("--credential: %w", err)
 			}
 			return s.run(command, func(_ context.Context, c *client.Client) error {
-				listener, err := service.Listen(listen, certificate, tlsKey)
+				log, flush := shell.Log(command.ErrOrStderr())
+				defer flush()
+				listener, err := service.Listen(listen, certificate, tlsKey, log)
 				if err != nil {
 					return fmt.Errorf("--listen: %w", err)
 				}
@@ -62,7 +65,7 @@ killed at any moment: send the same request again, and nothing settles twice.`,
 				defer stop()
 				go func() { <-c.Done(); stop() }() // as at a restart of the network
 				s.client = c
-				return cmp.Or(service.Run(ctx, listener, service.New(secret, s.calls()...)), c.Err())
+				return cmp.Or(shell.Serve(ctx, listener, service.New(secret, s.calls()...)), c.Err())
 			})
 		},
 	}

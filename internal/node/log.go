@@ -3,27 +3,18 @@ package node
 import (
 	"io"
 	"log/slog"
-	"os/signal"
-	"syscall"
-	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/node/config"
 	"github.com/tidewater-clearing/tidewater/internal/node/logqueue"
 )
 
-// logPatience is how long a node that ends waits for its last lines to be written.
-const logPatience = time.Second
-
-// shieldLog keeps whatever happens to a process's log from stopping its node: a reader that is stuck or gone, or the
-// SIGHUP that tools send after they have rotated a log or renewed a certificate. Call flush before the process ends.
+// shieldLog is logqueue.Shield, for a node that has its process to itself.
 func (o *Options) shieldLog() (flush func()) {
 	if !o.OwnsProcess {
 		return func() {}
 	}
-	signal.Ignore(syscall.SIGPIPE, syscall.SIGHUP)
-	queue := logqueue.New(o.Log)
-	o.Log = queue
-	return func() { queue.Flush(logPatience) }
+	o.Log, flush = logqueue.Shield(o.Log)
+	return flush
 }
 
 func (o *Options) droppedLogLines() uint64 {

@@ -136,7 +136,7 @@ type Gateway struct {
 	hasAsked          bool
 	// statuses are asked for instructions, targets for requests, and standings for stand-ins, so that none crowds out another.
 	statuses, targets, standings statuses
-	hashes                       questions[instruction.Hash, instruction.Hashes]
+	hashes                       map[uint64]agentQuestions
 	admissions                   questions[iso20022.Party, *receipt.Receipt]
 	sellersAmounts               questions[string, map[string]uint64]
 	cashAccounts                 facts[string, string]
@@ -169,7 +169,7 @@ func open(options Options, fs disk.FS, now func() time.Time) (_ *Gateway, err er
 	}
 	g := &Gateway{Options: options, folders: folders{fs, options.Directory}, now: now, lookout: new(lookout)}
 	g.start, g.sellersAmounts = g.workers.Go, questions[string, map[string]uint64]{}
-	g.hashes = questions[instruction.Hash, instruction.Hashes]{}
+	g.hashes = map[uint64]agentQuestions{}
 	g.statuses, g.targets, g.standings, g.admissions = statuses{}, statuses{}, statuses{}, questions[iso20022.Party, *receipt.Receipt]{}
 	g.cashAccounts, g.hours.facts = newFacts[string, string](), newFacts[struct{}, genesis.Calendar]()
 	g.units = units{facts: newFacts[string, []client.Asset](), read: map[string]unit{}}
@@ -301,7 +301,7 @@ func (g *Gateway) turn(ctx context.Context) (trouble, err error) {
 	g.running, g.patience, g.hasAsked = ctx, patience, false
 	defer g.statuses.endTurn()
 	defer g.admissions.endTurn()
-	defer g.hashes.endTurn()
+	defer g.endAgentsTurn()
 	defer g.targets.endTurn()
 	defer g.sellersAmounts.endTurn()
 	defer g.standings.endTurn()

@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -34,7 +35,10 @@ type intake struct {
 }
 
 // Each class of messages has a turn's worth of tries, so that none can crowd out another.
-type class struct{ isInstruction, isUrgent, isRetry bool }
+type class struct {
+	isInstruction, isUrgent, isRetry, isForAgent bool
+	agent                                        uint64
+}
 
 // readMessages acts on a turn's worth of the queue, in order.
 func (g *Gateway) readMessages() (trouble error) {
@@ -45,6 +49,9 @@ func (g *Gateway) readMessages() (trouble error) {
 			return true
 		}
 		trouble = cmp.Or(trouble, unlessWaiting(q.hindrance))
+		if waiting, is := q.hindrance.(awaitsAgent); is && trouble == nil && g.now().Sub(q.listedAt) > maxSilence {
+			trouble = fmt.Errorf("a lock has waited for over %v for the hashes of its agent, member %d", maxSilence, waiting.agent)
+		}
 		for _, s := range g.untaken(q) {
 			t.heldUp[s.txID] = s.txID != ""
 		}
@@ -96,6 +103,9 @@ func (g *Gateway) newIntake() (_ *intake, trouble error) {
 
 func (t *intake) mayTry(q *queued) bool {
 	c, isFree := class{isInstruction: q.isInstruction, isRetry: q.hindrance != nil}, len(q.about) == 0
+	if waiting, is := q.hindrance.(awaitsAgent); is {
+		c.isForAgent, c.agent = true, waiting.agent
+	}
 	isOfKnownTrade := false
 	for _, s := range t.untaken(q) {
 		if !t.heldUp[s.txID] { // An instruction is urgent only as a repeat, which stands between an open trade and its hold.

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -11,7 +12,9 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/desk/iso20022/messagetest"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
+	"github.com/tidewater-clearing/tidewater/internal/testkit"
 )
 
 func TestALockedTradeIsReportedAndConfirmedOnlyOnceItIsDelivered(t *testing.T) {
@@ -156,6 +159,62 @@ func TestAnAllegementOfALockNamesItsAgentAndAmount(t *testing.T) {
 		if got := strings.Join(strings.Fields(string(o.received[i].data)), ""); !strings.Contains(got, want) || !strings.Contains(got, "<Pmt>FREE<") {
 			t.Errorf("the allegement is not FREE with %s:\n%s", want, o.received[i].data)
 		}
+	}
+	o.validate()
+}
+
+// Bug 1436. The second ordinary trade has to wait for the first, and so needs another try.
+func TestAnAgentThatHangsHoldsUpOnlyItsOwnLocks(t *testing.T) {
+	testkit.Slow(t)
+	o, asked := inMemory(t), make(chan struct{})
+	agent := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+		asked <- struct{}{}
+		<-t.Context().Done()
+	}))
+	t.Cleanup(agent.Close)
+	o.agentURLs = map[string]string{"3": agent.URL}
+	o.restart()
+	o.gateway.start = func(work func()) { // Work is done at once, unless it hangs in the agent.
+		done := make(chan struct{})
+		go func() { work(); close(done) }()
+		select {
+		case <-done:
+		case <-asked:
+		}
+	}
+	for n := range 2 * turnSize {
+		o.send(fmt.Sprintf("a%04d", n), o.lockedSale(fmt.Sprint("L-", n), "DEAL-77", fmt.Sprint("D-", n)))
+	}
+	o.send("b", o.sale("FIRST"))
+	o.send("c", o.sale("SECOND", linked("AFTE", "FIRST")...))
+	o.run(12)
+	o.expect("sese.024.b CMIS\nsese.024.c CMIS")
+	o.now = o.now.Add(2 * maxSilence)
+	if trouble := o.gateway.readMessages(); trouble == nil {
+		t.Error("the gateway is healthy")
+	}
+}
+
+// Bug 1439.
+func TestThePrincipalOfALockedBondIsAnnouncedWithItsTrade(t *testing.T) {
+	o := inMemory(t)
+	side := ledgertest.Locked(o.purchase("LOCKED", 100), 3)
+	side.Currency, side.Amount, side.From, side.To = "", 0, side.To, side.From
+	for _, side.Kind = range []instruction.Kind{instruction.DeliverFree, instruction.ReceiveFree} {
+		o.offerAndSettle(side)
+	}
+	request := instruction.Instruction{Kind: instruction.StartPayment, Ref: "START", By: 3, Target: "LOCKED", TargetSender: new(uint64(2))}
+	o.offerAndSettle(request)
+	o.offer(instruction.Instruction{Kind: instruction.Repay, Ref: "P", From: side.To, ISIN: bond, Quantity: 100, Currency: "USD", Amount: 1_00}, 0, 3)
+	o.settle()
+	request.Kind, request.Ref, request.Secret = instruction.Unlock, "END", &ledgertest.Secrets[0]
+	o.offerAndSettle(request)
+	var said []byte
+	for _, reply := range slices.Concat(o.received[len(o.received)-3:], o.cash[len(o.cash)-1:]) {
+		said = append(said, reply.data...)
+	}
+	if lacking := messagetest.Lacks(said, "in favour of the receiver", "<SctiesSttlmTxId>LOCKED<", "<Cd>TRAN<", "<SubFmlyCd>REDM<"); lacking != "" {
+		t.Errorf("no %s in\n%s", lacking, o.summary())
 	}
 	o.validate()
 }

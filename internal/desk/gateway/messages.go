@@ -53,7 +53,9 @@ func (g *Gateway) takeInstruction(a arrival, q *queued, t *intake) (trouble erro
 	}
 	in, faults, trouble := g.desk.ReadInstruction(a.Message)
 	if faults = append(a.faults, faults...); faults == nil && trouble == nil && in.Lock != nil {
-		trouble = g.askAgent(&in)
+		if trouble = g.askAgent(&in); trouble != nil {
+			trouble = awaitsAgent{trouble, in.Lock.Agent}
+		}
 	}
 	if faults == nil {
 		faults = append(g.complete(&in), a.CheckIsDue(g.Genesis.Calendar().DateAt(g.now().UnixMilli()))...)
@@ -79,6 +81,23 @@ func (g *Gateway) takeInstruction(a arrival, q *queued, t *intake) (trouble erro
 	return nil
 }
 
+// agentQuestions are one agent's. It is another firm's program, and so must hold up nothing but its own locks.
+type agentQuestions = questions[instruction.Hash, instruction.Hashes]
+
+// awaitsAgent is the hindrance of a lock that lacks its hashes.
+type awaitsAgent struct {
+	error
+	agent uint64
+}
+
+func (a awaitsAgent) Unwrap() error { return a.error }
+
+func (g *Gateway) endAgentsTurn() {
+	for _, asked := range g.hashes {
+		asked.endTurn()
+	}
+}
+
 // askAgent gives a lock the hashes for its terms as the ledger will have them.
 func (g *Gateway) askAgent(in *instruction.Instruction) (trouble error) {
 	asked := *in
@@ -88,7 +107,12 @@ func (g *Gateway) askAgent(in *instruction.Instruction) (trouble error) {
 		return trouble
 	}
 	url := g.Settings.AgentURL(agent)
-	in.Lock.Hashes, trouble = g.hashes.answer(g, asked.Deal(), func(ctx context.Context, _ instruction.Hash) (instruction.Hashes, error) {
+	if g.hashes[agent.Member] == nil {
+		g.hashes[agent.Member] = agentQuestions{}
+	} else if q := g.hashes[agent.Member][asked.Deal()]; q != nil && !q.isDone() { // No second turn waits for it.
+		return errWait
+	}
+	in.Lock.Hashes, trouble = g.hashes[agent.Member].answer(g, asked.Deal(), func(ctx context.Context, _ instruction.Hash) (instruction.Hashes, error) {
 		err := client.AskAgent(ctx, url, &asked)
 		return asked.Lock.Hashes, err
 	})

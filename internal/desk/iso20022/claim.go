@@ -24,6 +24,12 @@ func asPayment(claim *receipt.Receipt) *receipt.Receipt {
 	return &shown
 }
 
+// isProceedsOfLock reports whether a claim moves the cash for which locked bonds have been repaid.
+func isProceedsOfLock(in *instruction.Instruction) bool {
+	source, isSetAside := in.From.Source()
+	return in.Kind == instruction.Claim && isSetAside && source.Locked() == in.From
+}
+
 // announceClaim gives notice of a claim that the ledger has raised. t is asPayment's, and r the claim's own receipt.
 func (t *trade) announceClaim(r *receipt.Receipt, closesRepo bool) Reply {
 	claim := &r.Instruction
@@ -32,6 +38,8 @@ func (t *trade) announceClaim(r *receipt.Receipt, closesRepo bool) Reply {
 	code := "CLAI"
 	if closesRepo {
 		code, reason = "TRAN", "The bond has been repaid, so the repo closes in cash: the principal against the closing amount."
+	} else if isProceedsOfLock(claim) {
+		code, reason = "TRAN", fmt.Sprintf("It is the principal of %s that were repaid while they were locked.", t.quantityInWords(claim.ISIN, claim.Quantity))
 	}
 	return t.reply(Generation,
 		group("TxIdDtls", append(list(t.ownRef()), t.direction()...)...),

@@ -37,6 +37,9 @@ func (d *Desk) Report(r *receipt.Receipt, source *Message, background Background
 	}
 	if r.Instruction.Kind == instruction.Claim && previous == 0 && !r.Outcome.Ended() {
 		return []Reply{d.trade(&asPayment(r).Instruction, source).announceClaim(r, background.ClosesRepo)}
+	} else if isProceedsOfLock(&r.Instruction) && previous == 0 { // It settles at once, and nothing else would name its trade.
+		background.Previous = instruction.AwaitingLink
+		return append([]Reply{d.trade(&asPayment(r).Instruction, source).announceClaim(r, false)}, d.Report(r, source, background)...)
 	} else if r.Instruction.Kind == instruction.Claim {
 		r, previous = asPayment(r), instruction.AwaitingLink
 	}
@@ -49,11 +52,16 @@ func (d *Desk) Report(r *receipt.Receipt, source *Message, background Background
 		previous = 0
 	}
 	accepted := when(previous == 0, leaf("PrcgSts/AckdAccptd/NoSpcfdRsn", "NORE"))
+	wasLocked := r.Instruction.Lock != nil && (previous == instruction.Locked || previous == instruction.BeingPaid)
 	switch {
 	case r.Outcome.IsPreliminary():
 		return []Reply{t.advise(r, reasons("PrcgSts/PdgPrcg", preliminary[r.Outcome]))}
 	case isRejection(r, source, previous):
 		return []Reply{t.advise(r, reasons("PrcgSts/Rjctd", rejectedAs(r.Outcome)))}
+	case r.Outcome == instruction.Repaid && wasLocked:
+		return []Reply{t.advise(r, reasons("PrcgSts/Canc", Fault{"CORP", "The lock has ended in favour of the receiver. The bond has been repaid, so a claim brings it the principal in place of the delivery."}))}
+	case r.Outcome == instruction.Cancelled && wasLocked:
+		return []Reply{t.advise(r, reasons("PrcgSts/Canc", Fault{"CORP", "It has not been paid for. The bond has been repaid, so a claim returns the principal to the deliverer."}))}
 	case r.Outcome == instruction.Cancelled && background.Unasked:
 		return []Reply{t.advise(r, reasons("PrcgSts/Canc", Fault{"CANS", "The ledger has cancelled what was still to settle, as it does if the key that sent it is revoked."}))}
 	case r.Outcome.Refused():

@@ -1,20 +1,19 @@
 package service
 
 import (
-	"context"
 	"crypto/rand"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"net"
-	"net/http"
 	"os"
 	"regexp"
 	"runtime"
 	"strings"
-	"time"
 
+	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
 	"github.com/tidewater-clearing/tidewater/internal/storage/durable"
 )
 
@@ -40,13 +39,13 @@ func Credential(path string) (string, error) {
 }
 
 // Listen refuses an address that other machines can reach, unless there are a certificate and a key for TLS.
-func Listen(address, certificateFile, keyFile string) (net.Listener, error) {
+func Listen(address, certificateFile, keyFile string, log *slog.Logger) (net.Listener, error) {
 	if certificateFile != "" {
-		certificate, err := tls.LoadX509KeyPair(certificateFile, keyFile)
+		certificate, err := access.OpenCertificate(certificateFile, keyFile, log)
 		if err != nil {
 			return nil, err
 		}
-		return tls.Listen("tcp", address, &tls.Config{Certificates: []tls.Certificate{certificate}})
+		return tls.Listen("tcp", address, &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return certificate.Current(), nil }})
 	}
 	resolved, err := net.ResolveTCPAddr("tcp", address)
 	if err != nil {
@@ -55,15 +54,4 @@ func Listen(address, certificateFile, keyFile string) (net.Listener, error) {
 		return nil, fmt.Errorf("other machines could reach %s, so give --tls-cert and --tls-key", address)
 	}
 	return net.Listen("tcp", resolved.String())
-}
-
-// Run serves until ctx ends. What is then on its way is undecided, as after a crash.
-func Run(ctx context.Context, listener net.Listener, handler http.Handler) error {
-	server := &http.Server{Handler: handler, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10,
-		BaseContext: func(net.Listener) context.Context { return ctx }}
-	defer context.AfterFunc(ctx, func() { server.Close() })()
-	if err := server.Serve(listener); ctx.Err() == nil {
-		return err
-	}
-	return nil
 }

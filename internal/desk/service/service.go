@@ -19,6 +19,8 @@ import (
 	"strings"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/tidewater-clearing/tidewater/internal/desk/shell"
 )
 
 // OpenAPI describes the calls.
@@ -76,6 +78,7 @@ func (h *handler) serve(x *Exchange) (err error) {
 		x.writer.Header().Set("WWW-Authenticate", "Bearer")
 		return &Error{Status: http.StatusUnauthorized, Err: errors.New(`send the header "Authorization: Bearer", with the text of the file that --credential names`)}
 	}
+	shell.Trust(x.Request)
 	at := slices.IndexFunc(h.calls, func(call Call) bool { return call.Path == x.URL.Path })
 	if at < 0 {
 		return &Error{Status: http.StatusNotFound, Err: errors.New("there is no such call: see /v1/openapi.json")}

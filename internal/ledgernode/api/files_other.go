@@ -2,4 +2,5 @@
 
 package api
 
-func connectionRoom() int { return maxConnections }
+// ConnectionRoom is how many connections a listener takes.
+func ConnectionRoom() int { return maxConnections }

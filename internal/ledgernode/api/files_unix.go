@@ -4,9 +4,9 @@ package api
 
 import "syscall"
 
-// connectionRoom is how many connections a listener takes. A ledger node stops if it can't open a file, so callers never get
+// ConnectionRoom is how many connections a listener takes. A ledger node stops if it can't open a file, so callers never get
 // more than a quarter of those that the system allows it.
-func connectionRoom() int {
+func ConnectionRoom() int {
 	var files syscall.Rlimit
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files); err != nil {
 		return maxConnections

@@ -14,7 +14,7 @@ func TestBothListenersTogetherLeaveHalfOfAllFilesToTheNode(t *testing.T) {
 	must.Do(syscall.Getrlimit(syscall.RLIMIT_NOFILE, &usual))
 	defer syscall.Setrlimit(syscall.RLIMIT_NOFILE, &usual)
 	must.Do(syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: 1024, Max: usual.Max}))
-	if room := connectionRoom(); 2*room != 512 {
+	if room := ConnectionRoom(); 2*room != 512 {
 		t.Errorf("each takes %d of 1,024", room)
 	}
 }

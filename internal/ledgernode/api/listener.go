@@ -48,7 +48,7 @@ func newHTTPServer(ctx context.Context, handler http.Handler) *http.Server {
 // ServePlain answers the same calls as Serve, which must be running too, but over plain HTTP. It is for
 // a loopback address, where a browser can open the console without a warning about the certificate.
 func (s *Server) ServePlain(ctx context.Context, listener net.Listener, pages http.Handler) error {
-	return serveHTTP(ctx, limit(listener, newConnectionLimiter(connectionRoom()), nil), s.handler(pages))
+	return serveHTTP(ctx, limit(listener, newConnectionLimiter(ConnectionRoom()), nil), s.handler(pages))
 }
 
 // countRequests keeps each request counted for as long as net/http holds it. Over HTTP/2 that is until its stream is

@@ -195,7 +195,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener, keys TLS, pag
 		group.Go(func() error { s.follow(ctx, next); return nil })
 	}
 	group.Go(func() error {
-		return serveHTTP(ctx, limit(listener, newConnectionLimiter(connectionRoom()), config), s.handler(pages))
+		return serveHTTP(ctx, limit(listener, newConnectionLimiter(ConnectionRoom()), config), s.handler(pages))
 	})
 	err = group.Wait()
 	if s.backend.Ledger != nil {

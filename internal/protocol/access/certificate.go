@@ -37,8 +37,8 @@ func (c *Certificate) read() error {
 	return err
 }
 
-// current returns the last pair that could be used. A renewal writes two files, so for a moment they may not fit.
-func (c *Certificate) current() *tls.Certificate {
+// Current returns the last pair that could be used. A renewal writes two files, so for a moment they may not fit.
+func (c *Certificate) Current() *tls.Certificate {
 	if !c.reading.TryLock() {
 		return c.shown.Load()
 	}

@@ -51,7 +51,7 @@ func NodeTLS(networkKey func() ed25519.PrivateKey, operators *Certificate) (*tls
 
 func publicCertificate(operators *Certificate) (current func() *tls.Certificate, _ error) {
 	if operators != nil {
-		return operators.current, nil
+		return operators.Current, nil
 	}
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
