@@ -80,8 +80,10 @@ type Connector interface {
 	Find(context.Context, Payment) (Finding, error)
 	// Stands reports whether no restart of the other system can have undone what was found at a place.
 	Stands(context.Context, Payment, place) (bool, error)
-	// Forget drops what has been prepared of a payment. With isUnsent it also drops any note that it has been sent.
-	Forget(_ Payment, isUnsent bool) error
+	// Forget drops what has been prepared of a payment that will never start.
+	Forget(Payment) error
+	// Decide takes the owner's word on a payment, before the log does.
+	Decide(Payment, stage) error
 	// Doubts returns what the other system has said that can't be acted on.
 	Doubts() []Doubt
 }

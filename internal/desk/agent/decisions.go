@@ -7,8 +7,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-
-	"github.com/tidewater-clearing/tidewater/internal/storage/durable"
 )
 
 // The owner decides what the agent can't, by the name of a file in this folder: a payment, a dot and a stage.
@@ -82,15 +80,15 @@ func (a *Agent) decide(name, id string, word stage) error {
 		next.Payment = last.Payment
 	}
 	next.Finding = Finding{Stage: word, Why: "the owner says so"}
+	if word == unsent && last != nil && last.Stage.isFinal() {
+		return fmt.Errorf("the log has it as %s", last.Stage)
+	} else if err := a.Connector.Decide(next.Payment, word); err != nil {
+		return err
+	}
 	if word == unsent {
-		if last != nil && last.Stage.isFinal() {
-			return fmt.Errorf("the log has it as %s", last.Stage)
-		}
-		if err := errors.Join(a.Connector.Forget(next.Payment, true), a.dropDecision(name)); err != nil {
+		if err := a.dropDecision(name); err != nil {
 			return err
 		}
-	} else if err := a.Connector.Forget(next.Payment, false); err != nil {
-		return err
 	}
 	if _, err := a.payments.replace(last, next); err != nil {
 		return err
@@ -127,12 +125,7 @@ func (a *Agent) vouchForRest() error {
 	return nil
 }
 
-func (a *Agent) dropDecision(name string) error {
-	if err := os.Remove(a.path(decidedName, name)); err != nil {
-		return err
-	}
-	return durable.Sync(a.path(decidedName))
-}
+func (a *Agent) dropDecision(name string) error { return removeAll(a.path(decidedName, name)) }
 
 // dropOldDecisions is for a directory that may be from a backup. What was unsent then may have been sent since.
 func (a *Agent) dropOldDecisions() error {

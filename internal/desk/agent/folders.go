@@ -187,17 +187,41 @@ func (f *Folders) Find(_ context.Context, p Payment) (Finding, error) {
 func (*Folders) Stands(context.Context, Payment, place) (bool, error) { return true, nil }
 
 // Forget drops a message that has not been sent.
-func (f *Folders) Forget(p Payment, isUnsent bool) error {
+func (f *Folders) Forget(p Payment) error {
 	defer f.takeTurn(p.ID)()
-	paths := []string{f.staged(p.ID)}
-	if isUnsent {
-		if found, err := f.filed(p.ID); err != nil || found.Stage != "" {
-			return errors.Join(err, fmt.Errorf("%s has an answer to it", f.answerTo(p.ID)))
-		}
-		paths = append(paths, f.outgoing(p.ID), f.copyOf(p.ID), f.likenessOf(p.ID))
+	return removeAll(f.staged(p.ID))
+}
+
+// Decide takes back a message that must not leave. It files a fate like an answer, so that one which contradicts it is noticed.
+func (f *Folders) Decide(p Payment, word stage) error {
+	defer f.takeTurn(p.ID)()
+	found, err := f.filed(p.ID)
+	switch {
+	case err != nil:
+		return err
+	case word == unsent && found.Stage != "":
+		return fmt.Errorf("%s has an answer to it", f.answerTo(p.ID))
+	case word == unsent:
+		return removeAll(f.staged(p.ID), f.outgoing(p.ID), f.copyOf(p.ID), f.likenessOf(p.ID))
+	case word == paid:
+		err = removeAll(f.staged(p.ID))
+	default:
+		err = removeAll(f.staged(p.ID), f.outgoing(p.ID))
 	}
+	if err != nil || found.Stage != "" || word == closed {
+		return err
+	}
+	return durable.WriteFile(f.answerTo(p.ID), encodeFinding(p.ID, Finding{Stage: word}))
+}
+
+// removeAll durably removes those of some files that are there.
+func removeAll(paths ...string) error {
 	for _, path := range paths {
-		if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		err := os.Remove(path)
+		if err == nil {
+			err = durable.Sync(filepath.Dir(path))
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}

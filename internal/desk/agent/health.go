@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"math"
 	"net/http"
 	"slices"
 	"strings"
@@ -73,7 +74,8 @@ type health struct {
 // listedDoubts bounds the answer of a public address. The agent's log has them all.
 const listedDoubts = 100
 
-func (a *Agent) health() health {
+// health counts all doubts, and lists those of so many locks.
+func (a *Agent) health(listed int) health {
 	inbox := a.Connector.Doubts()
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
@@ -84,9 +86,12 @@ func (a *Agent) health() health {
 		if l.doubt == (Doubt{}) || !l.doubt.isAtOnce && time.Since(time.UnixMilli(int64(l.Since))) <= a.Patience {
 			continue
 		}
-		d := l.doubt.of(l.payment.ID)
-		d.detail = fmt.Sprintf("the trade %s of member %d", l.side.Ref, l.side.From.Member)
-		if h.Doubts = append(h.Doubts, d); l.doubt == stillOpen {
+		if listed--; listed >= 0 {
+			d := l.doubt.of(l.payment.ID)
+			d.detail = fmt.Sprintf("the trade %s of member %d", l.side.Ref, l.side.From.Member)
+			h.Doubts = append(h.Doubts, d)
+		}
+		if l.doubt == stillOpen {
 			h.Overdue++
 		} else {
 			h.Undecided++
@@ -101,7 +106,7 @@ func (a *Agent) health() health {
 }
 
 func (a *Agent) serveHealth(w http.ResponseWriter, _ *http.Request) {
-	h := a.health()
+	h := a.health(listedDoubts)
 	slices.SortFunc(h.Doubts, func(d, other Doubt) int { return cmp.Compare(d.Payment, other.Payment) })
 	h.Doubts = h.Doubts[:min(len(h.Doubts), listedDoubts)]
 	if w.Header().Set("Content-Type", "application/json"); !h.Working || len(h.Doubts) > 0 {
@@ -114,7 +119,7 @@ func (a *Agent) serveHealth(w http.ResponseWriter, _ *http.Request) {
 func (a *Agent) keepWatch(ctx context.Context) {
 	for said := map[Doubt]bool{}; pause(ctx, time.Second); {
 		now := map[Doubt]bool{}
-		for _, d := range a.health().Doubts {
+		for _, d := range a.health(math.MaxInt).Doubts {
 			if now[d] = true; said[d] {
 				continue
 			}

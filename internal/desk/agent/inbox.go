@@ -164,17 +164,7 @@ func (f *Folders) withdraw(id string) error {
 		}
 	}
 	delete(f.lingering, id)
-	hasRemoved := false
-	for _, path := range []string{f.staged(id), f.outgoing(id)} {
-		err := os.Remove(path)
-		if hasRemoved = hasRemoved || err == nil; err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-	}
-	if hasRemoved {
-		return durable.Sync(f.path("outbox"))
-	}
-	return nil
+	return removeAll(f.staged(id), f.outgoing(id))
 }
 
 // discard removes a file that has been acted on. Another may have taken its name since it was read. So it is first given a name

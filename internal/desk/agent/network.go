@@ -146,7 +146,10 @@ func (n *Network) Stands(ctx context.Context, p Payment, at place) (bool, error)
 }
 
 // Forget does nothing.
-func (*Network) Forget(Payment, bool) error { return nil }
+func (*Network) Forget(Payment) error { return nil }
+
+// Decide does nothing, since only that ledger has a record.
+func (*Network) Decide(Payment, stage) error { return nil }
 
 // Doubts are none, since a ledger's answers are clear.
 func (*Network) Doubts() []Doubt { return nil }

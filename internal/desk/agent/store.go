@@ -146,7 +146,7 @@ func (a *Agent) headLog(hasNewSecrets bool) error {
 	if err := a.payments.add(first); err != nil || books == nil {
 		return err
 	}
-	return errors.Join(os.Remove(a.path(booksName)), durable.Sync(a.Directory))
+	return removeAll(a.path(booksName))
 }
 
 // readBooks returns nil unless release 0.3 was the last to run.

@@ -243,3 +243,19 @@ func TestAStartedPaymentNeedsNoOldReceipt(t *testing.T) {
 		o.expect(d, instruction.Settled, 1)
 	})
 }
+
+func TestTheOwnersRefusalTakesTheMessageBackAndALaterPaymentIsNamed(t *testing.T) {
+	inOffice(t, 0, func(o *office) {
+		o.byMessages = true
+		o.start()
+		d := o.sell()
+		o.wait(10 * time.Second)
+		o.expectNamed(d, unanswered)
+		o.decide(d.id + ".refused")
+		o.work()
+		o.expect(d, instruction.Returned, 0)
+		o.answer(d, "", "<TxSts>ACSC</TxSts>")
+		o.work()
+		o.expectNamed(d, unclearAnswer)
+	})
+}

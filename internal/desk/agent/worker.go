@@ -209,7 +209,7 @@ func (w *worker) decline(ctx context.Context, why string) error {
 	var isAlone bool
 	w.change(func() { first := w.deals[w.payment.key()]; isAlone = len(first) > 0 && first[0] == w.lock })
 	if e, _ := w.payments.find(w.payment.key()); isAlone && e != nil && e.Stage == prepared {
-		_ = w.Connector.Forget(e.Payment, false) // What stays is never sent.
+		_ = w.Connector.Forget(e.Payment) // What stays is never sent.
 	}
 	return err
 }
