@@ -22,5 +22,8 @@ func (g gap) covers(l *lock, r restarts) bool {
 	if g.HasNewSecrets && l.isOwn {
 		return false
 	}
-	return g.HoldsOlder && l.Locked.Height < g.End || r.firstUnsure(g.Restarts) < g.End
+	return g.HoldsOlder && l.Locked.Height < g.End || g.isReachedBy(r)
 }
+
+// isReachedBy reports whether a restart for which nobody has answered may have given up a block of the gap.
+func (g gap) isReachedBy(r restarts) bool { return r.firstUnsure(g.Restarts) < g.End }

@@ -37,6 +37,7 @@ var (
 	lostPayment = Doubt{Why: "its payment has started, and the log of payments may lack what became of it", Step: sayFate, isAtOnce: true}
 	olderLock   = Doubt{Why: "it may have been paid for at a time that the log of payments doesn't cover", isAtOnce: true,
 		Step: "for each order whose trade has not ended, make the file decided/PAYMENT.paid or .refused, and then make decided/" + restUnsent}
+	undoneGap    = Doubt{Why: "a restart may have given up trades that were paid for at a time that the log of payments doesn't cover", Step: olderLock.Step}
 	otherSecrets = Doubt{Why: "its hashes are not of these secrets, and it may have been paid for under others", isAtOnce: true,
 		Step: "restore " + seedName + "; or have the seller deliver what has been paid for, and make the file decided/" + restUnsent}
 	undoneTrade = Doubt{Why: "it may have been paid, and its trade has been given up or returned",

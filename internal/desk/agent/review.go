@@ -47,6 +47,9 @@ func (a *Agent) recheckAll(ctx context.Context) error {
 func (a *Agent) keepReviewing(ctx context.Context) {
 	for {
 		loose := a.takeDecisions()
+		if g := a.payments.gap(); !g.HasNewSecrets && g.isReachedBy(a.restarts) {
+			loose = append(loose, undoneGap)
+		}
 		for _, e := range a.parted() {
 			if _, delivered := a.payments.find(e.key()); a.restarts.keep(delivered) {
 				loose = append(loose, undonePayment.of(e.ID))

@@ -259,3 +259,28 @@ func TestTheOwnersRefusalTakesTheMessageBackAndALaterPaymentIsNamed(t *testing.T
 		o.expectNamed(d, unclearAnswer)
 	})
 }
+
+// Bug 1420. The trade that is sent again is newer than the log.
+func TestAfterARestartAndTheLossOfItsLogTheAgentHoldsNewLocksToo(t *testing.T) {
+	inBothWays(t, func(o *office) {
+		before, d := o.bonds.height, o.sell()
+		o.work()
+		o.kill()
+		o.bonds.restart(before)
+		o.loseAllBut(seedName)
+		os.RemoveAll(o.path("bank"))
+		o.buyersBank = 21
+		o.work()
+		if _, doubts := o.doubts(); len(doubts) != 1 || doubts[0] != undoneGap {
+			o.Errorf("/health names %v", doubts)
+		}
+		o.send(d, d.side.Ref)
+		o.work()
+		o.expectNamed(d, olderLock)
+		o.decide(d.id + ".paid")
+		o.decide(restUnsent)
+		o.work()
+		o.expect(d, instruction.Settled, 1)
+		o.expectHealthy()
+	})
+}
