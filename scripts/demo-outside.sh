@@ -29,6 +29,7 @@ on() {
 expect() { grep -Eq "$1" said || { cat said agent.log; exit 1; }; }
 
 start_agent() {
+	rm -f agent.log # Or the last run's lines could be read before the new one empties it.
 	"$tidewater" agent agent --genesis bonds/genesis.json --key bonds/members/3.key --listen 127.0.0.1:0 "$@" 2>agent.log &
 	agent=$!
 	await 'msg=working' agent.log
