@@ -268,14 +268,14 @@ func TestNoInstructionScansTheState(t *testing.T) {
 		}
 		return runs
 	}
-	const deeperTrees = 100_000 // One kind's scan adds 4,000,000.
+	// One kind's scan adds 4,000,000. Deeper trees, and hash tables that are fuller or double, add up to 300,000.
+	const slack = 1_000_000
 	few, many := runsFor(smallState), runsFor(largeState)
 	if len(many) == 0 {
 		t.Fatal("nothing was counted")
 	}
 	for code, runs := range many {
-		isReindexing := strings.Contains(code, "refs/keys.go") // That table is made afresh each time that it has doubled.
-		if runs > 2*few[code]+deeperTrees && !isReindexing {
+		if runs > 2*few[code]+slack {
 			t.Errorf("for a thousand of each kind, %s runs %d times, and %d on a state a hundred times as large", code, few[code], runs)
 		}
 	}
