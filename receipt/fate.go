@@ -3,6 +3,7 @@ package receipt
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 )
@@ -47,12 +48,15 @@ func (v *Verifier) judge(proof *chain.Finality) error {
 	if fate == chain.Kept {
 		return nil
 	}
-	for _, restart := range v.Restarts() { // It names the first that reaches back to the proof.
+	cuts := v.history.Cuts()
+	for i, restart := range v.Restarts()[:len(cuts)] { // It names the first that has given up any header that counts.
+		loses := func(of chain.Header) bool {
+			return of.Electorate.Epoch() < restart.Epoch && !cuts[i].Keeps(of.Height, of.Hash())
+		}
 		switch {
-		case restart.Epoch <= header.Electorate.Epoch():
-		case fate == chain.Unproven && restart.Common < proof.Reach():
+		case fate == chain.Unproven && slices.ContainsFunc(proof.Headers, loses):
 			return &UnprovenError{Restart: restart, Height: header.Height}
-		case fate == chain.GivenUp && restart.Common <= header.Height:
+		case fate == chain.GivenUp && (loses(*header) || !chain.IsClosing(header.Height) && loses(proof.Headers[1])):
 			return &GivenUpError{restart, header.Height}
 		}
 	}

@@ -67,6 +67,9 @@ func (d *drafting) draft(command *cobra.Command, reports []string) error {
 	}
 	d.options.Now = time.Now()
 	handovers, losses, err := survey.Draft(d.options)
+	for _, doubt := range survey.Doubts() {
+		command.PrintErrln("warning:", doubt)
+	}
 	for _, loss := range losses {
 		command.PrintErrf("Not kept: %v.\n", loss)
 	}

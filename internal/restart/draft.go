@@ -45,6 +45,7 @@ func (s *Survey) Draft(options Options) (handovers []*epoch.Handover, losses []L
 	if err != nil {
 		return nil, nil, err
 	}
+	s.markOutdated(history)
 	base, ledgers, err := s.chooseBase(history.First(), keep)
 	if err != nil {
 		return nil, nil, err
@@ -60,7 +61,7 @@ func (s *Survey) Draft(options Options) (handovers []*epoch.Handover, losses []L
 	if history, err = follow(s.origin, handovers); err != nil {
 		return nil, nil, err
 	}
-	if from := history.Latest(); hasOtherKeys(from, whole.Latest()) {
+	if from := history.Latest(); trustsOthers(from, whole.Latest()) {
 		terms.Dropped = whole.Handovers(from.Number, math.MaxInt)
 	}
 	s.ledgers = ledgers
@@ -86,11 +87,38 @@ func (s *Survey) Barred() (barred epoch.BarredOperators) {
 	return barred
 }
 
-// hasOtherKeys reports whether a later epoch has other operators, or validators that differ in more than their stakes.
-func hasOtherKeys(from, later *epoch.Epoch) bool {
-	return !haveSameOperators(from, later) || !slices.EqualFunc(from.Validators, later.Validators, func(a, b epoch.Validator) bool {
-		return a.VoteKey == b.VoteKey && a.NetworkKey == b.NetworkKey && a.Addresses == b.Addresses && a.Convicted == b.Convicted
-	})
+// trustsOthers reports whether a later epoch has other operators, builds or approved relays, or validators that differ in more
+// than the size of their stakes.
+func trustsOthers(from, later *epoch.Epoch) bool {
+	isSame := func(a, b epoch.Validator) bool {
+		return a.VoteKey == b.VoteKey && a.NetworkKey == b.NetworkKey && a.Addresses == b.Addresses && a.Convicted == b.Convicted && (a.Stake == 0) == (b.Stake == 0)
+	}
+	return !haveSameOperators(from, later) || from.Builds.Serial != later.Builds.Serial || !slices.Equal(from.ApprovedRelays, later.ApprovedRelays) ||
+		!slices.EqualFunc(from.Validators, later.Validators, isSame)
+}
+
+// markOutdated finds the reports that don't show their validators to be waiting for this restart.
+func (s *Survey) markOutdated(history *epoch.History) {
+	latest := history.Latest()
+	for _, each := range s.sources {
+		each.isOutdated = each.Halt != nil && each.Halt.Epoch < latest.Restarted || slices.ContainsFunc(history.Restarts(), func(earlier *epoch.Handover) bool {
+			return each.Nonce != chain.Nonce{} && slices.Contains(earlier.Change.Restart.Nonces, each.Nonce)
+		})
+		row, found := rowOf(latest, each.Key)
+		each.hasOldKey = found && each.Halt != nil && latest.Validators[row].VoteKey != each.Key
+	}
+}
+
+// Doubts says, a line for each, which reports of the last draft may be of validators that have since been lost.
+func (s *Survey) Doubts() (lines []string) {
+	for _, each := range s.sources {
+		if each.isOutdated {
+			lines = append(lines, each.name+" is from before the last restart, so its validator counts as absent. If that survives, let it learn of that restart, and halt it again.")
+		} else if each.hasOldKey {
+			lines = append(lines, each.name+" is from before its validator replaced its keys. Leave it out, unless you know that validator to be running.")
+		}
+	}
+	return lines
 }
 
 func haveSameOperators(a, b *epoch.Epoch) bool {
@@ -230,7 +258,7 @@ func (s *Survey) addHalts(terms *epoch.Restart, history *epoch.History) {
 	var order []epoch.Halt
 	signers, signatures := map[epoch.Halt]stake.Set{}, map[epoch.Halt][]bls.Signature{}
 	for _, each := range s.sources {
-		if each.Nonce != (chain.Nonce{}) && !slices.Contains(terms.Nonces, each.Nonce) {
+		if each.Nonce != (chain.Nonce{}) && !each.isOutdated && !slices.Contains(terms.Nonces, each.Nonce) {
 			terms.Nonces = append(terms.Nonces, each.Nonce)
 		}
 		signer, found := rowOf(from, each.Key)
@@ -260,7 +288,7 @@ func rowOf(table *epoch.Epoch, key bls.PublicKey) (stake.Index, bool) {
 // reporters returns the validators of a table that are among some sources.
 func reporters(table *epoch.Epoch, sources []*source) (present stake.Set) {
 	for _, each := range sources {
-		if index, found := rowOf(table, each.Key); found && !each.isReceipt {
+		if index, found := rowOf(table, each.Key); found && !each.isReceipt && !each.isOutdated {
 			present.Add(index)
 		}
 	}

@@ -128,7 +128,7 @@ func Describe(restart *epoch.Handover, from, next *epoch.Epoch) (lines []string)
 	}
 	last, _ := from.LastBefore(terms) // next was made from it.
 	if last != from {
-		say("It keeps the validators of epoch %d, with their keys, stakes and addresses, and the operators of that epoch sign it.", last.Number)
+		say("It keeps the validators of epoch %d, with their keys, stakes and addresses, and its approved relays and builds. The operators of that epoch sign it.", last.Number)
 	}
 	if !haveSameOperators(from, last) {
 		say("The members %v will be the operators again, with their keys of epoch %d.", next.OperatorMembers(), from.Number)

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain/chaintest"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
@@ -141,6 +142,40 @@ func TestADraftSaysWhetherItHasTracedTheLostChain(t *testing.T) {
 		survey.AddReceipt("desk", w.lastFinal(c.lost).Finality, nil)
 		if handovers, _, err := survey.Draft(Options{DeclareLoss: true}); err != nil || handovers[0].Change.Restart.IsTraced() != c.isTraced {
 			t.Errorf("%s: it says otherwise (%v)", name, err)
+		}
+	}
+}
+
+// Bug 1553.
+func TestARestartFromABackupKeepsTheBuildsThatWereLastApproved(t *testing.T) {
+	w := world{chaintest.New(t, []uint64{1, 1, 1, 1}, ledgertest.Found)}
+	origin, blocks, approved := w.History.Fork(), w.grow(nil, 10, 0), []string{"0.9.0+new"}
+	survey := w.survey(blocks, 100)
+	later := w.Change(20, w.Approve(&epoch.SetBuilds{Approve: approved}, ledgertest.Signer(0, 0), ledgertest.Signer(1, 0)))
+	survey.sources[0].Handovers = []*epoch.Handover{later}
+	handovers, _, err := survey.Draft(Options{DeclareLoss: true})
+	must.Succeed(t, err)
+	if next, _, err := origin.Latest().Restart(nil, handovers[0].Change); err != nil || !slices.Equal(next.Builds.Approved, approved) {
+		t.Errorf("it does not approve the build that all run (%v)", err)
+	}
+}
+
+// Bug 1554.
+func TestAFileOfAnEarlierRestartShowsNoSurvivor(t *testing.T) {
+	w := world{chaintest.New(t, []uint64{1, 1, 1, 1}, ledgertest.Found)}
+	origin, blocks := w.History.Fork(), w.grow(nil, 10, 0)
+	halted, withoutRecord := w.report(2, blocks, 100), &Report{Key: w.VoteKeys[3].Public(), Nonce: chain.Nonce{1}}
+	first := w.SignRestart(origin.Latest(), &epoch.Restart{Base: blocks[10].Header, Nonces: []chain.Nonce{{1}}}, ledgertest.Signer(0, 0), ledgertest.Signer(1, 0))
+	present := w.report(0, blocks, 100)
+	present.Handovers, present.Halt, present.Nonce = []*epoch.Handover{first}, nil, chain.Nonce{2}
+	for _, old := range []*Report{halted, withoutRecord} {
+		survey := NewSurvey(origin)
+		survey.AddReport("present", present)
+		survey.AddReport("old", old)
+		handovers, _, err := survey.Draft(Options{RetireAbsent: true})
+		must.Succeed(t, err)
+		if retired := handovers[1].Change.Restart.Stakes; len(retired) != 3 || len(survey.Doubts()) != 1 {
+			t.Errorf("it retires %v, and doubts %q", retired, survey.Doubts())
 		}
 	}
 }

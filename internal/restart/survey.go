@@ -28,6 +28,8 @@ type source struct {
 	*Report
 	name      string
 	isReceipt bool
+	// isOutdated is set if an earlier restart has ended its halt, and hasOldKey if its Halt is by a key that is replaced.
+	isOutdated, hasOldKey bool
 	// history has the source's own handovers, and is nil until the source is checked.
 	history *epoch.History
 	claims  []claim

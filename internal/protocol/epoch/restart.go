@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
@@ -42,8 +43,8 @@ type Restart struct {
 	// restart was signed, so that record has all its votes from the restart on.
 	Nonces []chain.Nonce
 	Halts  []Halts
-	// Dropped are the handovers that followed the base, if they changed keys, validators or operators. The keys of the base's
-	// time may be gone, or stolen. So the last of them gives the new table its rows, and names the operators who sign.
+	// Dropped are the handovers that followed the base, if they changed who is trusted. The keys and builds of the base's
+	// time may be gone, or faulty. So the last of them gives the new table its rows and builds, and names the operators who sign.
 	Dropped []*Handover
 	// Approvals are the operators' signatures. They are no part of the restart's id, so any sufficient ones make the same epoch.
 	Approvals []Approval
@@ -177,6 +178,9 @@ func (e *Epoch) Restart(scheme chain.Scheme, change *Change) (next, started *Epo
 	next = last.clone()
 	if len(r.Dropped) > 0 {
 		next.Validators, next.ApprovedRelays = slices.Clone(latest.Validators), latest.ApprovedRelays
+		if next.Serial = latest.Serial; next.Version >= genesis.Version4 { // No earlier version has approved builds.
+			next.Builds = latest.Builds
+		}
 	}
 	next.Number, next.ID, next.Restarted, next.Upgrade, next.EarliestHeight = change.Number, change.Hash(), change.Number, false, 0
 	if next.Restarts++; e.Restarted == 0 || r.Common() < e.CommonHeight {
