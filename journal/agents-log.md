@@ -40,3 +40,5 @@ Each lock has four lines, and workers share their syncs. The log is never trimme
 With only its seams changed, the agent of 0.3 failed 71 of the first 100 stories: 54 by a wrong date, 21 by returning paid bonds, 9 by paying twice, 3 by delivering for nothing, 12 by a lock that stayed open, and 26 times by saying nothing of a payment that had parted from its delivery.
 
 The model was wrong once. Its feed moved a cursor's height on, and the real one moves only the number. So the first version passed the property, and on real nodes still read all of its history after a restart. The model now does as the nodes do.
+
+About 600 further stories found two faults of the new agent, both after a restart of the cash network. It delivered for a payment that it could no longer look up, and it took its owner's earlier "paid" as still true. Both now wait for the owner. Two other stories failed because the model's owner skipped a step that `/health` named.

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"errors"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
@@ -68,6 +69,9 @@ type Finding struct {
 	At place `json:",omitzero"`
 }
 
+// errElsewhere means that a payment was made on a network which the agent no longer reaches.
+var errElsewhere = errors.New("it was paid on a network that the agent no longer reaches, and which may have given that up")
+
 // A Connector makes payments in the other system. Its methods are called concurrently. An error always means that it can't tell.
 type Connector interface {
 	// Route returns the one that the file of accounts now gives. It fails if a side has no account.
@@ -80,6 +84,8 @@ type Connector interface {
 	Find(context.Context, Payment) (Finding, error)
 	// Stands reports whether no restart of the other system can have undone what was found at a place.
 	Stands(context.Context, Payment, place) (bool, error)
+	// Present returns a place that any later restart of the second network makes unsure, if the payment is on that.
+	Present(Payment) place
 	// Forget drops what has been prepared of a payment that will never start.
 	Forget(Payment) error
 	// Decide takes the owner's word on a payment, before the log does.

@@ -14,6 +14,8 @@ const (
 	decidedName = "decided"
 	// restUnsent says that no payment which the log lacks has been ordered, but those that the ledger shows as started.
 	restUnsent = "rest.unsent"
+	// ownersWord is the reason of each stage that the owner has decided.
+	ownersWord = "the owner says so"
 )
 
 var decisionName = regexp.MustCompile(`^(?:lock)?([0-9a-f]{30}(?:[0-9a-f]{2})?)\.(paid|refused|unsent|closed)$`)
@@ -79,7 +81,10 @@ func (a *Agent) decide(name, id string, word stage) error {
 	if last != nil && last.Route != (Route{}) {
 		next.Payment = last.Payment
 	}
-	next.Finding = Finding{Stage: word, Why: "the owner says so"}
+	next.Finding = Finding{Stage: word, Why: ownersWord}
+	if word == paid {
+		next.At = a.Connector.Present(next.Payment)
+	}
 	if word == unsent && last != nil && last.Stage.isFinal() {
 		return fmt.Errorf("the log has it as %s", last.Stage)
 	} else if err := a.Connector.Decide(next.Payment, word); err != nil {

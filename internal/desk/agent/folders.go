@@ -183,8 +183,11 @@ func (f *Folders) Find(_ context.Context, p Payment) (Finding, error) {
 	return found, durable.WriteFile(f.likenessOf(p.ID), creditTransfer(p, time.Now()))
 }
 
-// Stands is true, since a final answer is never taken back.
-func (*Folders) Stands(context.Context, Payment, place) (bool, error) { return true, nil }
+// Stands can't tell, since only a payment on a second network has a place.
+func (*Folders) Stands(context.Context, Payment, place) (bool, error) { return false, errElsewhere }
+
+// Present is nowhere.
+func (*Folders) Present(Payment) place { return place{} }
 
 // Forget drops a message that has not been sent.
 func (f *Folders) Forget(p Payment) error {

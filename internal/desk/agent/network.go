@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"sync"
 	"time"
 
@@ -137,12 +138,20 @@ func (n *Network) placeOf(r *receipt.Receipt) place { return place{r.Height, len
 // Stands goes by the network's restarts. Of a payment on another network it can learn nothing.
 func (n *Network) Stands(ctx context.Context, p Payment, at place) (bool, error) {
 	if p.Route.Books != n.booksOf(p.Route.From) {
-		return true, nil
+		return false, errElsewhere
 	}
 	if _, err := n.Ledger.Newest(ctx); err != nil { // Only then are all the restarts known.
 		return false, err
 	}
 	return restarts(n.Ledger.Restarts()).keep(at), nil
+}
+
+// Present is above every block.
+func (n *Network) Present(p Payment) place {
+	if p.Route.Books != n.booksOf(p.Route.From) {
+		return place{}
+	}
+	return place{math.MaxUint64 - 1, len(n.Ledger.Restarts())}
 }
 
 // Forget does nothing.

@@ -152,6 +152,9 @@ func (s *randomStory) lookAfter() {
 func (s *randomStory) takeStep(doubt Doubt) {
 	isForAll := strings.Contains(doubt.Step, restUnsent)
 	for _, d := range s.deals {
+		if payments, _, _ := s.fateOf(d); doubt.Why == unchecked.Why && doubt.Payment == d.id && s.locksOf(d)[instruction.BeingPaid] > 0 {
+			s.decide(d.id + []string{".refused", ".paid"}[min(payments, 1)])
+		}
 		if !isForAll && !strings.Contains(doubt.Step, d.id+".unsent") {
 			continue
 		}
@@ -159,7 +162,7 @@ func (s *randomStory) takeStep(doubt Doubt) {
 			s.decide(d.id + ".paid")
 		} else if isRefused {
 			s.decide(d.id + ".refused")
-		} else if !isForAll && s.buyersBank != 0 && s.locksOf(d)[instruction.BeingPaid] > 0 {
+		} else if !isForAll && s.buyersBank != 0 && s.locksOf(d)[instruction.BeingPaid]+s.locksOf(d)[instruction.Locked] > 0 {
 			s.decide(d.id + ".unsent")
 		}
 	}
@@ -190,7 +193,8 @@ func (s *randomStory) finish() {
 	}
 	for rounds := 0; rounds == 0 || isOpen(); rounds++ {
 		if rounds == 12 {
-			s.Fatal("a lock stays open")
+			_, doubts := s.doubts()
+			s.Fatalf("a lock stays open, and /health names %v", doubts)
 		}
 		s.takeOrders()
 		s.decideOrders()

@@ -16,6 +16,8 @@ func (a *Agent) recheck(ctx context.Context, last *entry) (hasChanged bool, _ er
 	}
 	if stands, err := a.Connector.Stands(ctx, last.Payment, last.At); stands || err != nil {
 		return false, err
+	} else if last.Why == ownersWord { // It may have been paid by hand, so the lack of its ref would prove nothing.
+		return false, errors.New("the owner said that it was paid before the other network was restarted")
 	}
 	found, err := a.Connector.Find(ctx, last.Payment)
 	if err != nil || last.Stage == refused && found.Stage != paid { // The secret that returns may be out, so it is never sent again.
@@ -35,7 +37,7 @@ func (a *Agent) recheckAll(ctx context.Context) error {
 	for _, e := range a.payments.placed() {
 		if _, err := a.recheck(ctx, e); ctx.Err() != nil {
 			return ctx.Err()
-		} else if err != nil && !errors.Is(err, errOvertaken) {
+		} else if err != nil && !errors.Is(err, errOvertaken) && !errors.Is(err, errElsewhere) {
 			faults, loose = append(faults, err), append(loose, unchecked.of(e.ID))
 		}
 	}

@@ -284,3 +284,20 @@ func TestAfterARestartAndTheLossOfItsLogTheAgentHoldsNewLocksToo(t *testing.T) {
 		o.expectHealthy()
 	})
 }
+
+// Bug 1422. Both networks are restarted, and the agent now pays by messages.
+func TestAPaymentThatCannotBeCheckedAfterARestartDeliversNothing(t *testing.T) {
+	inOffice(t, 0, func(o *office) {
+		o.start()
+		d := o.sell()
+		locked := o.bonds.height
+		o.work()
+		o.kill()
+		o.bonds.restart(locked + 1)
+		o.cash.restart(1)
+		o.byMessages = true
+		o.work()
+		o.expect(d, instruction.BeingPaid, 0)
+		o.expectNamed(d, unchecked)
+	})
+}

@@ -193,6 +193,7 @@ func (w *worker) reveal(ctx context.Context, last *entry) error {
 	if last.Stage == refused {
 		w.log.Warn("not paid", "why", last.Why)
 	} else if hasChanged, err := w.recheck(ctx, last); hasChanged || err != nil {
+		w.await(unchecked)
 		return err
 	} else {
 		purpose = delivers
