@@ -10,7 +10,7 @@
 
 `genesis --bonds` puts units in the opening state, so the register has them before the first block. A bond that it doesn't list is in whole face amount, as the help now says.
 
-**Not chosen.** To reject a `FaceAmt` for every bond without terms would stop today's gateways on each bond that was opened or issued in whole units, which is the documented default. So on a network that is founded already, a bond that was meant in hundredths still needs its issuer's `register`, or the flag until then.
+**Open.** A gateway still takes a bond with no declared unit to be in whole face amounts. To reject a `FaceAmt` for every bond without terms would stop today's gateways on each bond that was opened or issued in whole units, which is the documented default. So on a network that is founded already, a bond that was meant in hundredths still needs its issuer's `register`, or the flag until then. `TestAFaceAmountIsNotGuessedForABondWhoseUnitNobodyHasDeclared` is expected to fail.
 
 **Cost.** One read of the register. With no network it delays a draft by 5 s. Release 0.3 can't read an opening state that has units.
 

@@ -8,6 +8,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/desk/iso20022/messagetest"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 func (n *network) Assets(_ context.Context, only string) (assets []client.Asset, _ error) {
@@ -57,6 +58,18 @@ func TestFaceAmountsGoByTheRegistersUnit(t *testing.T) {
 	o.expectIn(4, "<FaceAmt>10.00<", "<FaceAmt>9.25<")
 	o.expectIn(5, "<FaceAmt>9.25<")
 	o.validate()
+}
+
+// The bond may have been opened in hundredths, before an opening state could say so.
+func TestAFaceAmountIsNotGuessedForABondWhoseUnitNobodyHasDeclared(t *testing.T) {
+	if openbug.Fails(t, 1464, "has moved, in no declared unit") {
+		return
+	}
+	o := inMemory(t)
+	o.sendAndSettle("a", o.delivery("A"))
+	if used := o.useOf(1, "A"); used != nil {
+		t.Errorf("%d has moved, in no declared unit", used.Instruction.Quantity)
+	}
 }
 
 func TestNothingMovesOrIsReportedInAUnitThatIsNotKnown(t *testing.T) {
