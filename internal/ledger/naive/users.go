@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/rule"
 )
 
 // This file, stakes.go and waiting.go are docs/specification/users.md.
@@ -186,6 +187,9 @@ func (n *Ledger) revokeUser(k keyName) instruction.Outcome {
 func (n *Ledger) revoke(k keyName) {
 	n.revoked[k] = true
 	n.cancelWaiters(k.hasSigned)
+	n.cancelWaiters(func(in instruction.Instruction) bool {
+		return in.Kind == instruction.Release && in.By == k.member && rule.NoReleaseLiftsALaterHold.HoldsIn(n.protocol)
+	})
 	n.disown(k.member, k.hasSigned)
 	if !k.isUser() {
 		n.retractReplacedKeys()

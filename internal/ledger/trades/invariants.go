@@ -11,7 +11,7 @@ import (
 func (q *Queues) Keys() int {
 	q.pressure.catchUp()
 	return q.unmatched.byTerms.Len() + q.unmatched.others.Len() + q.dated.Len() + q.alarms.Len() + q.fresh.Len() + q.short.Len() + q.otherLegs.Len() + q.links.keys.Len() +
-		q.awaited.counts.Len() + q.untried.Len() + q.debts.unpressed.Len() + q.debts.feared.Len() + q.debts.pending.Len() + q.debts.parts.Len() + q.owing.Len() + q.heirs.Len() + q.lastMoments.Len() +
+		q.awaited.counts.Len() + q.awaited.releases.Len() + q.untried.Len() + q.debts.unpressed.Len() + q.debts.feared.Len() + q.debts.pending.Len() + q.debts.parts.Len() + q.owing.Len() + q.heirs.Len() + q.lastMoments.Len() +
 		q.pressure.night.out.Len() + q.pressure.night.shared.Len() + q.pressure.due.out.Len() + q.pressure.due.in.words() + q.pressure.held.out.Len() + q.pressure.held.in.words() +
 		q.debts.undelivered.Len() + q.debts.lent.Len() + q.debts.sweeps.Len() + q.debts.swept.Len() + q.debts.unmade.Len() + q.obstructed.Len() + q.transfers.Len()
 }
@@ -29,7 +29,7 @@ func (x *Run) CheckInvariants() {
 	invariant.Check(haveSameKeys(&q.dated, &rebuilt.dated) && q.alarms.agreesWith(&rebuilt.alarms) && haveSameKeys(&q.fresh, &rebuilt.fresh) &&
 		haveSameKeys(&q.short, &rebuilt.short) && haveSameKeys(&q.otherLegs, &rebuilt.otherLegs) && haveSameKeys(&q.links.keys, &rebuilt.links.keys) &&
 		haveSameKeys(&q.transfers, &rebuilt.transfers) && haveSameKeys(&q.owing, &rebuilt.owing) && haveSameKeys(&q.heirs, &rebuilt.heirs) && haveSameKeys(&q.obstructed, &rebuilt.obstructed) &&
-		q.awaited.counts.Len() == rebuilt.awaited.counts.Len() && haveSameKeys(&q.untried, &rebuilt.untried) && q.urgent == rebuilt.urgent && q.parked == rebuilt.parked && q.days.Len() == rebuilt.days.Len() && q.unagreed.Len() == rebuilt.unagreed.Len(),
+		q.awaited.counts.Len() == rebuilt.awaited.counts.Len() && haveSameKeys(&q.awaited.releases, &rebuilt.awaited.releases) && haveSameKeys(&q.untried, &rebuilt.untried) && q.urgent == rebuilt.urgent && q.parked == rebuilt.parked && q.days.Len() == rebuilt.days.Len() && q.unagreed.Len() == rebuilt.unagreed.Len(),
 		"the queues differ from those that the open trades make")
 	for t := range x.register.from(0) {
 		invariant.Check(q.unagreed.Get(t.pair()) == rebuilt.unagreed.Get(t.pair()), "the unagreed trades beside trade %d are miscounted", t.number)

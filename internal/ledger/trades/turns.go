@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/btree"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/hashtable"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/rule"
@@ -68,7 +69,15 @@ func (r *Register) findEntered(key instruction.RefKey) (*trade, *state.OpenInstr
 }
 
 // awaited counts what the waiting instructions will look for: the refs that they name, and their terms for matching.
-type awaited struct{ counts hashtable.Map[int] }
+type awaited struct {
+	counts hashtable.Map[int]
+	// releases has the waiting releases, by their sender, their target's key and their number.
+	releases btree.Set[[4]uint64]
+}
+
+func releaseKey(sender uint32, target instruction.RefKey, number uint64) [4]uint64 {
+	return [4]uint64{uint64(sender), wordOf(target), binary.BigEndian.Uint64(target[8:]), number}
+}
 
 func wordOf(key instruction.RefKey) uint64 { return binary.BigEndian.Uint64(key[:]) }
 
@@ -81,6 +90,11 @@ func (a *awaited) count(waiting *trade, change int) {
 		if key != (instruction.RefKey{}) {
 			add(wordOf(key))
 		}
+	}
+	if key := releaseKey(waiting.members[0], waiting.extras.turn.names[0], waiting.number); waiting.kind == instruction.Release && change > 0 {
+		a.releases.Add(key)
+	} else if waiting.kind == instruction.Release {
+		a.releases.Remove(key)
 	}
 	if waiting.kind.OneSided() {
 		add(waiting.termsWord())
@@ -127,10 +141,42 @@ func (x *Run) Request(p *state.Prepared, body []byte) instruction.Outcome {
 		if p.Kind != instruction.Hold && rule.OnlyAHoldOvertakes.HoldsIn(x.Protocol) {
 			return instruction.TooManyOpen
 		}
-		sender, _ := x.Members.Index(p.By) // It overtakes the clock, since a hold must never be refused.
-		x.register.run.suspect(sender)
+		return x.overtake(p, body, lot)
 	}
 	return x.request(p, body, lot)
+}
+
+// overtake carries out a request that has no room to wait, since a hold must never be refused. The sender's releases of that
+// trade came before it, so those that still wait are cancelled.
+func (x *Run) overtake(p *state.Prepared, body []byte, lot state.Lot) instruction.Outcome {
+	sender, _ := x.Members.Index(p.By)
+	x.register.run.suspect(sender)
+	outcome := x.request(p, body, lot)
+	if outcome != instruction.Settled || !rule.NoReleaseLiftsALaterHold.HoldsIn(x.Protocol) {
+		return outcome
+	}
+	for target := range x.register.Synonyms(&p.Instruction) {
+		for first := releaseKey(sender, target, 0); ; {
+			key, found := x.queues.awaited.releases.Seek(first)
+			if !found || [3]uint64(key[:]) != [3]uint64(first[:]) {
+				break
+			}
+			release := x.register.trade(key[3])
+			x.replace(release, nil)
+			x.EmitFor(new(release.sides[0]), instruction.Cancelled, nil)
+			x.NoteEnding(release.sides[0].Newest.Key, false)
+		}
+	}
+	return outcome
+}
+
+// isOvertakenByRevocation reports whether a release's target has been revoked while the release waited. That has put it on hold.
+func (x *Run) isOvertakenByRevocation(release *trade) bool {
+	if release.kind != instruction.Release || !rule.NoReleaseLiftsALaterHold.HoldsIn(x.Protocol) {
+		return false
+	}
+	target, _ := x.register.findEntered(release.extras.turn.names[0])
+	return target != nil && x.isRevokedSince(target, release.members[0], release.revocations[0])
 }
 
 func (x *Run) requestMustWait(p *state.Prepared, target *trade) bool {
@@ -216,7 +262,7 @@ func (x *Run) carryOut(p *state.Prepared, waiting *trade) instruction.Outcome {
 	t.step, t.deferredTo, t.ownExtras().turn, t.sellersCash, t.buyersCash = 0, 0, nil, 0, 0
 	isPlain := !p.Scheduled() && !p.Kind.OneSided() && !x.isLinkedTo(p.OwnKey)
 	switch {
-	case revoked != 0 && (isPlain || !t.isAgreedByTwo()):
+	case revoked != 0 && (isPlain || !t.isAgreedByTwo()), x.isOvertakenByRevocation(waiting):
 		return instruction.Cancelled
 	case isRequest(p.Kind):
 		x.replace(waiting, nil)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/rule"
 )
 
 // MaxUsers is how many users a member can ever have had.
@@ -109,6 +110,9 @@ func (x *Run) revoke(member, version uint64) {
 		}
 	}
 	x.cancelSigned(member, version, version)
+	if rule.NoReleaseLiftsALaterHold.HoldsIn(x.Protocol) {
+		x.cancelInOrder(x.releasesUnder(member)) // To pick out those of this key's trades would take a look at them all, for each revocation.
+	}
 	x.rest.StopSignedWith(member, version)
 }
 

@@ -177,15 +177,27 @@ func (x *Run) CancelReleases(member uint64, trade iter.Seq[instruction.RefKey]) 
 	var overtaken []*waiter
 	for ref := range trade {
 		target := wordsOf(ref)
-		for key, w := range x.register.releases.From([4]uint64{member, target[0], target[1]}) {
-			if [3]uint64(key[:]) != [3]uint64{member, target[0], target[1]} {
-				break
-			}
-			overtaken = append(overtaken, w)
-		}
+		overtaken = append(overtaken, x.releasesUnder(member, target[0], target[1])...)
 	}
-	slices.SortFunc(overtaken, func(a, b *waiter) int { return cmp.Compare(a.number, b.number) })
-	for _, w := range overtaken {
+	x.cancelInOrder(overtaken)
+}
+
+// releasesUnder returns the waiting releases whose keys begin with some words.
+func (x *Run) releasesUnder(start ...uint64) (found []*waiter) {
+	var first [4]uint64
+	copy(first[:], start)
+	for key, w := range x.register.releases.From(first) {
+		if !slices.Equal(key[:len(start)], start) {
+			break
+		}
+		found = append(found, w)
+	}
+	return found
+}
+
+func (x *Run) cancelInOrder(waiters []*waiter) {
+	slices.SortFunc(waiters, func(a, b *waiter) int { return cmp.Compare(a.number, b.number) })
+	for _, w := range waiters {
 		x.end(w, instruction.Cancelled)
 	}
 }

@@ -32,6 +32,10 @@ const HeldLocksMayEnd Rule = 5
 // releases could have a run begin again for ever.
 const OnlyAHoldOvertakes Rule = 5
 
+// NoReleaseLiftsALaterHold cancels a waiting release once a revocation, or a hold without room, has overtaken it. Before, it lifted
+// their hold when its turn or its approval came.
+const NoReleaseLiftsALaterHold Rule = 5
+
 // RevocationsFinishTheirPass lets the pass through a member's trades go on when it revokes another key, and then go round once more.
 // Before, each revocation began it afresh, and so could put off the newer trades' outcomes for ever.
 const RevocationsFinishTheirPass Rule = 5
