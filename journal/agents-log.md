@@ -42,3 +42,5 @@ With only its seams changed, the agent of 0.3 failed 71 of the first 100 stories
 The model was wrong once. Its feed moved a cursor's height on, and the real one moves only the number. So the first version passed the property, and on real nodes still read all of its history after a restart. The model now does as the nodes do.
 
 About 600 further stories found two faults of the new agent, both after a restart of the cash network. It delivered for a payment that it could no longer look up, and it took its owner's earlier "paid" as still true. Both now wait for the owner. Two other stories failed because the model's owner skipped a step that `/health` named.
+
+Some stories never ended: an agent with no log and no account for the buyer wrote the same line again and again. It now writes only what has changed.

@@ -301,3 +301,20 @@ func TestAPaymentThatCannotBeCheckedAfterARestartDeliversNothing(t *testing.T) {
 		o.expectNamed(d, unchecked)
 	})
 }
+
+func TestAPaymentInDoubtWithNoAccountsIsLoggedOnlyOnce(t *testing.T) {
+	inOffice(t, 0, func(o *office) {
+		o.byMessages = true
+		o.start()
+		d := o.sell()
+		o.wait(10 * time.Second)
+		o.kill()
+		o.loseAllBut(seedName)
+		o.buyersBank = 0
+		o.work()
+		o.expect(d, instruction.Settled, 1)
+		if lines := strings.Count(string(must.Get(os.ReadFile(o.path("agent", logName)))), `"ordered"`); lines != 1 {
+			o.Errorf("the log has the order %d times", lines)
+		}
+	})
+}

@@ -162,7 +162,7 @@ func (w *worker) search(ctx context.Context, last *entry, d Doubt) error {
 		next.Route, _ = w.Connector.Route(next.Payment) // An answer may name it all the same.
 	}
 	found, err := w.Connector.Find(ctx, next.Payment)
-	if err != nil || found.Stage == "" || found.Stage == next.Stage {
+	if err != nil || found.Stage == "" || last != nil && found.Stage == last.Stage {
 		return errors.Join(errors.New(d.Why), err)
 	}
 	next.Finding, next.IsStale = found, !found.Stage.isFinal()
