@@ -7,7 +7,16 @@ older words and commands. One that has been superseded says so in its first line
 In three runs of 64 validators on one 32-core machine, at 3,000 transfers a second for two minutes, every row was answered, with a p99 of
 4.50, 4.47 and 4.52 s and 4.72 s at worst. A validator took 0.063 to 0.069 core and 119 MB, and received 440 KB/s.
 
-| The newest decisions, of release 0.3 | |
+| The newest decisions, of release 0.4 | |
+|---|---|
+| [recording-version-4](recording-version-4.md) | A recorded network and recorded days, so that no fix changes a released result |
+| [agents-log](agents-log.md) | A log of payments, and bonds that return only on evidence |
+| [close-out-as-a-review](close-out-as-a-review.md) | A close-out on the settlement clock, and a bound on the runs that are discarded |
+| [open-now](open-now.md) | Who may call a trade open, and a read that is fresh by two clocks |
+| [effects](effects.md) | One table of what each kind moves, and switches that must name every case |
+| [judging-a-restart](judging-a-restart.md) | What a restart keeps, who signs it, and who takes it |
+
+| Release 0.3 | |
 |---|---|
 | [end-of-the-round](end-of-the-round.md) | What release 0.3 meets, what it misses, and what to do next |
 | [version-4](version-4.md) | One version for all new rules, a recording before it, and what a new chain id did to the seeds |
@@ -468,8 +477,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [243](bugs/bug-243-typescript-stays-with-an-old-third.md) | the TypeScript client stayed with relays that had had a third of stake | mended |
 | [244](bugs/bug-244-slow-anchors-at-full-size.md) | on 2,000 simulated validators, the chain collapsed when the largest 100 were lost | **open** |
 | [245](bugs/bug-245-seals-kept-from-captured-leaves.md) | nothing becomes final while attackers carry some leaves' votes, and keep back the seals | mended |
-| [265](bugs/bug-265-multipath-tcp.md) | a listener's sockets ignored their options | mended |
 | [246](bugs/bug-246-lapsed-between-two-turns.md) | a postponed trade lapses though its cash came in time | mended |
+| [265](bugs/bug-265-multipath-tcp.md) | a listener's sockets ignored their options | mended |
 | [269](bugs/bug-269-a-late-ending.md) | one matched trade ended 10.5 s after its give-up time | closed, not seen again |
 | [272](bugs/bug-272-a-stall-and-a-slow-clock.md) | after a stall, a quorum that needs a slow clock keeps transfers waiting | **open** |
 | [273](bugs/bug-273-a-bare-quorum-and-a-real-desk.md) | a bare quorum with far-apart clocks takes up to 18 s to answer a real desk | mended |
@@ -515,33 +524,6 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [416](bugs/bug-416-late-terms-locked-a-bond.md) | an issuer alone could lock up a bond | mended |
 | [417](bugs/bug-417-claims-filled-a-share.md) | coupons used up another member's share | mended |
 | [418](bugs/bug-418-funded-trades-waited.md) | funded trades waited for a stranger's backlog | mended |
-| [598](bugs/bug-598-links-slowed-a-block.md) | one member's links or contests made a block take many seconds | mended |
-| [632](bugs/bug-632-repayment-overtook-a-cancellation.md) | a repayment overtook the cancellation of the one before it | mended |
-| [638](bugs/bug-638-turns-out-of-order.md) | later instructions changed the endings of those that waited | mended |
-| [652](bugs/bug-652-an-early-close-ended-later-trades.md) | one day's early close ended the trades of other days | mended |
-| [639](bugs/bug-639-after-an-obstacle.md) | after an obstacle, a trade lost its priority or missed its cut-off | mended |
-| [642](bugs/bug-642-a-later-cancellation-makes-room.md) | in a backlog, a later cancellation makes room for an earlier trade | mended |
-| [651](bugs/bug-651-a-stall-gave-cover-away.md) | after a stall, what came later took a due trade's cover | mended |
-| [653](bugs/bug-653-links-defeated-priority.md) | links defeated priority | mended |
-| [657](bugs/bug-657-audit-called-a-true-refusal-wrong.md) | the audit called a true refusal wrong | mended |
-| [664](bugs/bug-664-a-revoked-users-claim-was-paid.md) | a revoked user's trade still paid its market claim | mended |
-| [665](bugs/bug-665-a-failed-trade-lost-its-place.md) | a failed trade lost its place to a younger one | mended |
-| [689](bugs/bug-689-a-leaf-insists-at-the-start.md) | a leaf insists on a full relay as the network starts | **open** |
-| [709](bugs/bug-709-a-rest-outlasts-a-stall.md) | a rest doesn't end during a stall | mended |
-| [710](bugs/bug-710-no-last-call-after-a-holiday.md) | in a long stall, a trade that a holiday has spared gets no last call | mended |
-| [711](bugs/bug-711-a-contesting-transfer-waits.md) | a transfer that contests a backlog waits for it | mended, but for one whose ending depends on it (666) |
-| [712](bugs/bug-712-a-nights-first-block.md) | ten members can make a night's first block take over an interval | **open** |
-| [713](bugs/bug-713-priorities-halve-a-large-night.md) | mixed priorities halve what a large night settles | mended |
-| [716](bugs/bug-716-a-vain-claim-refused-a-circle.md) | an older trade that could not settle had a circle refused | mended |
-| [717](bugs/bug-717-netting-passes-over-a-top-group.md) | netting gives a top group's cash to a normal payment | mended |
-| [718](bugs/bug-718-a-senior-still-loses-its-cover.md) | an older group that is short keeps only two debits | mended |
-| [726](bugs/bug-726-hopeless-seniors-refused-a-top-trade.md) | two hopeless older trades had a top trade refused | mended |
-| [704](bugs/bug-704-old-trades-halved-a-night.md) | many failed trades halved what the next night settled | mended |
-| [666](bugs/bug-666-a-night-takes-over-ten-seconds.md) | a night's trades end after more than 10 s | **open** |
-| [659](bugs/bug-659-no-quota-bounds-claims.md) | no quota bounds market claims | **open** |
-| [658](bugs/bug-658-many-repos-had-coupons-refused.md) | a holder's repos had an issuer's coupons refused | mended |
-| [617](bugs/bug-617-modify-ended-a-matched-trade.md) | one side ended a matched trade by changing it during a suspension | mended |
-| [599](bugs/bug-599-repos-took-spare-room-all-day.md) | repos took spare room at any time of day | mended |
 | [419](bugs/bug-419-short-bundle-undid-a-trade.md) | a migration undid a confirmed trade | mended |
 | [420](bugs/bug-420-old-backup-voted-twice.md) | a backup from before the migration got a fresh signing record | mended |
 | [421](bugs/bug-421-migration-took-heights-back.md) | a migration lowered the final height | mended |
@@ -559,30 +541,17 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [433](bugs/bug-433-store-ignored-ranges.md) | a store that ignores `Range` served no history | mended |
 | [434](bugs/bug-434-files-were-no-part-of-the-history.md) | old books, and the history from before a migration, were not handed on, restored, checked or counted | mended |
 | [435](bugs/bug-435-old-gap-stopped-the-ref-index.md) | one old gap stopped an archive from indexing any later ref | mended |
+| [436](bugs/bug-436-silent-validator.md) | the ledger node of a hung validator stayed healthy | mended |
+| [437](bugs/bug-437-observer-answers-while-behind.md) | an observer that knew it was behind called a confirmed transfer unknown | mended |
 | [438](bugs/bug-438-unopenable-segment.md) | an archive that could not open a segment stayed `healthy`, and then could not start | mended |
 | [439](bugs/bug-439-damaged-ref-index-ended-the-node.md) | a flipped bit in the index of refs ended the ledger node | mended |
+| [440](bugs/bug-440-observer-misses-a-fork.md) | one slow call made an observer miss a fork | mended |
 | [441](bugs/bug-441-way-back-from-a-fork.md) | the way back from a fork failed | mended |
 | [442](bugs/bug-442-after-a-fork-settlements-were-omitted.md) | after a fork, `export --since` omitted settlements | mended |
 | [443](bugs/bug-443-afresh-after-a-bad-upgrade.md) | after the second way back from a bad upgrade, a fresh ledger never started | mended |
 | [444](bugs/bug-444-silent-store.md) | a dead connection cut an archive off from its store, and three commands hung | mended |
-| [436](bugs/bug-436-silent-validator.md) | the ledger node of a hung validator stayed healthy | mended |
-| [437](bugs/bug-437-observer-answers-while-behind.md) | an observer that knew it was behind called a confirmed transfer unknown | mended |
-| [440](bugs/bug-440-observer-misses-a-fork.md) | one slow call made an observer miss a fork | mended |
 | [445](bugs/bug-445-repaired-never-pruned.md) | a running relay never pruned `repaired/` | mended |
 | [446](bugs/bug-446-observer-crawled-through-damage.md) | an observer crawled through damage at one height a second | mended |
-| [588](bugs/bug-588-bucket-tests-measured-the-machine.md) | two tests of buckets depended on the machine's speed | mended |
-| [589](bugs/bug-589-unreadable-was-taken-for-damaged.md) | two 500s from the store made a node delete a sound checkpoint | mended |
-| [590](bugs/bug-590-no-checkpoint-after-an-import.md) | an archive that had skipped to a checkpoint gave its bucket none | mended |
-| [592](bugs/bug-592-bucket-read-again-and-again.md) | an archive read its whole bucket again at each volume that it took over | mended |
-| [591](bugs/bug-591-health-ignored-histories.md) | an archive with holes in its members' histories was `healthy` | mended |
-| [597](bugs/bug-597-lost-repaired-blocks-went-unnoticed.md) | an archive that had lost `repaired/` was `healthy` | mended |
-| [611](bugs/bug-611-test-took-another-child.md) | a test took a short-lived child for the ledger node | mended |
-| [622](bugs/bug-622-retired-remote-archive.md) | a retired archive on another machine handed on nothing | mended |
-| [623](bugs/bug-623-damaged-opening-not-named.md) | a damaged `opening.state` was not named | mended |
-| [624](bugs/bug-624-buckets-out-of-reach.md) | a locked bucket, or any over HTTPS from the container, could not be used | mended |
-| [619](bugs/bug-619-rival-handover-learnt-again.md) | the way back from a fork stalled if operators took it one after another | mended |
-| [621](bugs/bug-621-settled-in-kept-history-paid-twice.md) | after `--refs-since`, a payment that had settled in the kept history could pay twice | mended |
-| [618](bugs/bug-618-pruned-relay-refused-every-bundle.md) | after a quiet time, a relay refused every true bundle | mended |
 | [447](bugs/bug-447-metric-height-fell.md) | the metric of the final height fell to 0 after a lost disk | mended |
 | [448](bugs/bug-448-a-release-overtakes-a-link.md) | a release overtakes a link | mended |
 | [449](bugs/bug-449-requests-about-linked-trades-are-overtaken.md) | requests about linked trades are overtaken | mended |
@@ -602,17 +571,24 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [463](bugs/bug-463-replies-say-what-is-not-so.md) | replies say what is not so | mended |
 | [464](bugs/bug-464-a-denied-release-blocks-the-true-one.md) | a denied release blocks the true one | mended |
 | [465](bugs/bug-465-an-absent-hsm-stops-the-gateway.md) | an absent HSM stops the gateway | mended |
-| [595](bugs/bug-595-a-broken-read-looks-like-a-fork.md) | a gateway takes a broken read for a fork | mended |
-| [596](bugs/bug-596-cash-statement-of-given-up-history.md) | a `camt.053` covers history that was given up | mended |
-| [626](bugs/bug-626-restart-drops-statements.md) | a restart drops a day's statements | mended |
-| [627](bugs/bug-627-stand-in-holds-agreed-trades.md) | a waiting cancellation holds an agreed trade | mended |
-| [628](bugs/bug-628-closing-cancellation-jams.md) | a closing leg's cancellation jams in version 2 | mended |
-| [629](bugs/bug-629-advised-amount-rejected.md) | a cancellation with the advised amount is rejected | mended |
-| [630](bugs/bug-630-request-renewed-twice.md) | a request that was renewed twice is called a repeat | mended |
-| [640](bugs/bug-640-sellers-amount-before-the-match-is-read.md) | the seller's amount is rejected while the gateway is behind | mended |
 | [466](bugs/bug-466-a-gateway-goes-by-the-founding-calendar.md) | a gateway goes by the founding calendar | mended |
 | [467](bugs/bug-467-statements-lack-a-proof-or-are-late.md) | statements lack a proof or are late | mended |
 | [468](bugs/bug-468-an-amount-ends-in-a-zero.md) | an amount ends in a zero | mended |
+| [469](bugs/bug-469-edited-statement-verifies.md) | anyone could edit a day's statement | mended |
+| [470](bugs/bug-470-retired-table-postdates.md) | a retired table could vouch for later dates | mended |
+| [471](bugs/bug-471-approval-outlives-its-draft.md) | an approval outlived its draft | mended |
+| [472](bugs/bug-472-operators-locked-out.md) | the operators could be locked out for good | mended |
+| [473](bugs/bug-473-operator-only-replaces-nothing.md) | `replace-key --operator-only` succeeded without replacing anything | mended |
+| [474](bugs/bug-474-void-stops-nothing.md) | `void` did not turn down what awaited approval | mended |
+| [475](bugs/bug-475-user-passes-its-limits.md) | a user passed its limits by a claim, and by a closing leg | mended |
+| [476](bugs/bug-476-observer-outlasts-its-right.md) | an observer outlasted its permit, and a ban | mended |
+| [477](bugs/bug-477-redirection-followed.md) | desks and observers followed redirections | mended |
+| [478](bugs/bug-478-three-leaks.md) | three leaks of what only a member may know | mended |
+| [479](bugs/bug-479-unsafe-defaults.md) | `keygen` wrote a plain key unasked, and `init` took a key that had voted | mended |
+| [480](bugs/bug-480-cosign-counts-worthless-signatures.md) | `cosign` counted worthless signatures | mended |
+| [481](bugs/bug-481-unready-keys-block-others.md) | keys that were not ready blocked all others | mended |
+| [482](bugs/bug-482-new-passphrase-never-read.md) | a running node never read a new passphrase | mended |
+| [483](bugs/bug-483-specification-refuses-true-files.md) | a verifier that followed the specification refused true files, and TypeScript's overflowed its stack | mended |
 | [484](bugs/bug-484-false-in-a-file-was-dropped.md) | a CSV file's `false` was dropped | mended |
 | [485](bugs/bug-485-t-plus-2-a-day-early.md) | `T+2` fell due a day early | mended |
 | [486](bugs/bug-486-stake-cut-at-its-comma.md) | a stake of `2,600` was set to 2 | mended |
@@ -630,58 +606,23 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [498](bugs/bug-498-client-gave-up-on-sound-relays.md) | a Go client gave up on sound relays for good | mended |
 | [499](bugs/bug-499-typescript-disagreed.md) | TypeScript gave the old cut-off, and an odd `APPROVE` stopped a feed | mended |
 | [500](bugs/bug-500-repeats-failed.md) | the same command, run again, failed | mended |
+| [501](bugs/bug-501-drafts-dead-from-the-start.md) | drafts were dead from the start | mended |
 | [502](bugs/bug-502-feed-ended-with-its-token.md) | a feed ended with its token, and one slip got a whole envelope rejected | mended |
 | [503](bugs/bug-503-account-names-as-formulas.md) | account names were written as formulas | mended |
 | [504](bugs/bug-504-ordinary-input-refused.md) | a profile broke `status`, and ordinary files were refused | mended |
+| [505](bugs/bug-505-made-up-ref-needs-an-archive.md) | a made-up ref can need an archive | **open** |
+| [506](bugs/bug-506-console-hid-a-stall.md) | the console hid a stall on most pages | mended |
 | [507](bugs/bug-507-held-envelopes-filled-every-relay.md) | one member's held-back envelopes filled every relay | mended |
 | [508](bugs/bug-508-staggered-deadlines-all-expired.md) | funded transfers with staggered deadlines all expired | mended |
 | [509](bugs/bug-509-suspended-members-cancellations-dropped.md) | a suspended member's cancellations were dropped in silence | mended |
-| [527](bugs/bug-527-no-start-after-migrating-a-grown-table.md) | no node started after a migration, if a validator had ever been added | mended |
-| [528](bugs/bug-528-successor-healthy-too-soon.md) | an archive's successor was `healthy` before it had fetched the history | mended |
-| [533](bugs/bug-533-migration-dropped-the-founders-addresses.md) | a migration dropped the founders' addresses | mended |
-| [534](bugs/bug-534-rotate-keys-failed-after-a-migration.md) | `rotate-keys` failed after a migration | mended |
-| [536](bugs/bug-536-migration-readmitted-the-retired.md) | a migration readmitted a retired validator | mended |
-| [471](bugs/bug-471-approval-outlives-its-draft.md) | an approval outlived its draft | mended |
-| [473](bugs/bug-473-operator-only-replaces-nothing.md) | `replace-key --operator-only` succeeded without replacing anything | mended |
-| [474](bugs/bug-474-void-stops-nothing.md) | `void` did not turn down what awaited approval | mended |
-| [475](bugs/bug-475-user-passes-its-limits.md) | a user passed its limits by a claim, and by a closing leg | mended |
-| [476](bugs/bug-476-observer-outlasts-its-right.md) | an observer outlasted its permit, and a ban | mended |
-| [477](bugs/bug-477-redirection-followed.md) | desks and observers followed redirections | mended |
-| [478](bugs/bug-478-three-leaks.md) | three leaks of what only a member may know | mended |
-| [480](bugs/bug-480-cosign-counts-worthless-signatures.md) | `cosign` counted worthless signatures | mended |
-| [481](bugs/bug-481-unready-keys-block-others.md) | keys that were not ready blocked all others | mended |
-| [526](bugs/bug-526-stake-for-another-newcomer.md) | a retraction gave a stake to another validator | mended |
-| [501](bugs/bug-501-drafts-dead-from-the-start.md) | drafts were dead from the start | mended |
-| [505](bugs/bug-505-made-up-ref-needs-an-archive.md) | a made-up ref can need an archive | **open** |
-| [506](bugs/bug-506-console-hid-a-stall.md) | the console hid a stall on most pages | mended |
 | [510](bugs/bug-510-lanes-shut-or-starved.md) | one request shut the bulk lanes, and a large envelope starved | mended |
-| [512](bugs/bug-512-weights-hardly-counted.md) | a member's weight hardly counts | mended |
-| [531](bugs/bug-531-void-of-an-opened-repo.md) | `void` gave status 0 for a repo that had opened | mended |
-| [529](bugs/bug-529-a-mistyped-claim-wedges-the-gateway.md) | a mistyped claim wedges the gateway | mended |
-| [530](bugs/bug-530-what-has-moved-is-said-not-to-have-settled.md) | what has moved is said not to have settled | mended |
-| [537](bugs/bug-537-dead-sides-slowed-a-block.md) | one member's overdue sides made a block take 12 s | mended |
-| [469](bugs/bug-469-edited-statement-verifies.md) | anyone could edit a day's statement | mended |
-| [470](bugs/bug-470-retired-table-postdates.md) | a retired table could vouch for later dates | mended |
-| [472](bugs/bug-472-operators-locked-out.md) | the operators could be locked out for good | mended |
-| [479](bugs/bug-479-unsafe-defaults.md) | `keygen` wrote a plain key unasked, and `init` took a key that had voted | mended |
-| [482](bugs/bug-482-new-passphrase-never-read.md) | a running node never read a new passphrase | mended |
 | [511](bugs/bug-511-one-file-on-narrow-links.md) | on narrow links, one member's file delays every other | mended |
-| [671](bugs/bug-671-links-that-were-wide.md) | one member's file delayed every other on links that had been wide | mended |
-| [675](bugs/bug-675-petitions-among-many-relays.md) | a petition was too large for the express lanes of very many relays | mended |
-| [483](bugs/bug-483-specification-refuses-true-files.md) | a verifier that followed the specification refused true files, and TypeScript's overflowed its stack | mended |
+| [512](bugs/bug-512-weights-hardly-counted.md) | a member's weight hardly counts | mended |
 | [513](bugs/bug-513-standbys-never-link.md) | standbys that had taken over never linked to each other | mended |
 | [514](bugs/bug-514-takeover-strands-blocks.md) | a takeover stranded the newest blocks, or never came | mended |
 | [515](bugs/bug-515-standby-saves-no-checkpoint.md) | a standby never finished a large checkpoint | mended |
 | [516](bugs/bug-516-relink-takes-4-gib.md) | a remote ledger node took 4 GiB when its validator linked again | mended |
-| [631](bugs/bug-631-a-starting-ledger-node-cleared-4-gib.md) | a ledger node could clear 4 GiB as it started | mended |
-| [620](bugs/bug-620-init-took-a-rotated-key.md) | `init` took a key that had voted, after a rotation or a migration | mended |
-| [641](bugs/bug-641-the-audit-did-not-know-turns.md) | the audit called a transfer that awaited its turn a broken promise | mended |
 | [517](bugs/bug-517-version-without-ledger-nodes.md) | a version started though remote ledger nodes could not run it | mended |
-| [674](bugs/bug-674-new-relays-that-cannot-link.md) | a change started though its new relays could not reach each other | mended |
-| [681](bugs/bug-681-slow-new-relays.md) | a change waits only 26 s for its new relays | mended |
-| [682](bugs/bug-682-a-hung-remote-ledger-node.md) | a hung ledger node on another machine is not replaced | **open** |
-| [683](bugs/bug-683-large-envelopes-need-a-dispatch.md) | a large envelope with no dispatch is rejected | **open** |
-| [684](bugs/bug-684-the-zone-is-fixed.md) | a network's zone can't change | **open** |
 | [518](bugs/bug-518-lost-disk-in-an-outage.md) | one lost disk in an outage stops the chain | **open** |
 | [519](bugs/bug-519-silent-links.md) | silent links are not dialled again | mended |
 | [520](bugs/bug-520-straggler-had-caught-up.md) | a validator that had caught up was judged a straggler | mended |
@@ -690,74 +631,80 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [523](bugs/bug-523-judges-excuse-too-much.md) | the judges excuse too much | **open** |
 | [524](bugs/bug-524-documents-contradict.md) | the documents contradict each other | **open** |
 | [525](bugs/bug-525-pause-with-a-deep-book.md) | the chain paused with a deep book; gone on four nodes, and not tried again on 36 | **open** |
+| [526](bugs/bug-526-stake-for-another-newcomer.md) | a retraction gave a stake to another validator | mended |
+| [527](bugs/bug-527-no-start-after-migrating-a-grown-table.md) | no node started after a migration, if a validator had ever been added | mended |
+| [528](bugs/bug-528-successor-healthy-too-soon.md) | an archive's successor was `healthy` before it had fetched the history | mended |
+| [529](bugs/bug-529-a-mistyped-claim-wedges-the-gateway.md) | a mistyped claim wedges the gateway | mended |
+| [530](bugs/bug-530-what-has-moved-is-said-not-to-have-settled.md) | what has moved is said not to have settled | mended |
+| [531](bugs/bug-531-void-of-an-opened-repo.md) | `void` gave status 0 for a repo that had opened | mended |
 | [532](bugs/bug-532-cut-off-ledger-node-stays-active.md) | a standby never replaced a ledger node that was cut off from its peers | mended |
+| [533](bugs/bug-533-migration-dropped-the-founders-addresses.md) | a migration dropped the founders' addresses | mended |
+| [534](bugs/bug-534-rotate-keys-failed-after-a-migration.md) | `rotate-keys` failed after a migration | mended |
 | [535](bugs/bug-535-same-addresses-use-up-rotations.md) | `rotate-keys --keep-keys`, run again, used up rotations | mended |
+| [536](bugs/bug-536-migration-readmitted-the-retired.md) | a migration readmitted a retired validator | mended |
+| [537](bugs/bug-537-dead-sides-slowed-a-block.md) | one member's overdue sides made a block take 12 s | mended |
 | [538](bugs/bug-538-a-message-of-many-requests-is-never-answered.md) | a message of many requests is never answered | mended |
-| [540](bugs/bug-540-terms-changed-after-the-call.md) | the clients signed terms that were changed after the call | mended |
 | [539](bugs/bug-539-retired-books-in-a-later-statement.md) | a retired table's false books verified in a later day's statement | mended |
+| [540](bugs/bug-540-terms-changed-after-the-call.md) | the clients signed terms that were changed after the call | mended |
 | [541](bugs/bug-541-a-trade-named-nonref-cant-be-stopped.md) | a trade named NONREF can't be stopped | mended |
 | [542](bugs/bug-542-an-empty-founding-account-is-denied.md) | an empty founding account is denied | mended |
 | [543](bugs/bug-543-only-the-first-request-is-rejected.md) | only the first request is rejected | mended |
+| [544](bugs/bug-544-unreadable-volume-stopped-the-scrub.md) | one unreadable volume stopped the scrub, and `/health` stayed 200 | mended |
+| [545](bugs/bug-545-two-lost-volumes-hid-sound-ones.md) | an archive stayed `repairing` after two neighbouring volumes had come back | mended |
+| [546](bugs/bug-546-bucket-commands-on-a-ledger-machine.md) | on a ledger node's own machine, the bucket's commands failed after a change of the table | mended |
 | [547](bugs/bug-547-revoked-user-ended-a-repo.md) | revoking a user ended a custodian's repo | mended |
 | [548](bugs/bug-548-late-cancel-hit-the-closing-leg.md) | late cancellations made a repo a sale | mended |
 | [549](bugs/bug-549-stall-left-a-coupon-unpaid.md) | a stall made a trade that a coupon covered miss its cut-off | mended |
 | [550](bugs/bug-550-covered-trade-lapsed-in-a-stall.md) | after a stall, trades lapsed though their cover came in time | mended |
-| [544](bugs/bug-544-unreadable-volume-stopped-the-scrub.md) | one unreadable volume stopped the scrub, and `/health` stayed 200 | mended |
-| [545](bugs/bug-545-two-lost-volumes-hid-sound-ones.md) | an archive stayed `repairing` after two neighbouring volumes had come back | mended |
-| [546](bugs/bug-546-bucket-commands-on-a-ledger-machine.md) | on a ledger node's own machine, the bucket's commands failed after a change of the table | mended |
 | [551](bugs/bug-551-transfers-waited-after-a-cut.md) | transfers waited up to 19.6 s after a cut had healed | mended |
 | [552](bugs/bug-552-books-dropped-unread.md) | an archive dropped a day's books though the bucket's copy was damaged | mended |
-| [568](bugs/bug-568-false-dropped-for-a-payout.md) | a file's `wait` false was dropped for a payout | mended |
-| [563](bugs/bug-563-gateway-reported-given-up-days.md) | after `--refs-since`, a gateway wrote false statements | mended |
-| [564](bugs/bug-564-carried-trade-could-settle-twice.md) | after `--refs-since`, an open trade's ref was in no history | mended |
-| [565](bugs/bug-565-volunteer-archive-not-awaited.md) | after a restart, relays didn't wait for an archive that had volunteered | mended |
-| [555](bugs/bug-555-restore-key-again.md) | `restore-key`, run again, asked for a replaced key | mended |
-| [556](bugs/bug-556-cosigners-void.md) | a cosigner's `void` succeeds for a draft or a settled trade of another's | mended |
-| [569](bugs/bug-569-stale-answers-on-waking.md) | a node that had just woken called a confirmed transfer unknown | mended |
 | [553](bugs/bug-553-flicker-over-budget.md) | a validator verifies a few signatures more than its budget | mended |
 | [554](bugs/bug-554-survey-blames-the-relay.md) | the simulator's survey can put a wait down to the wrong node | mended |
-| [574](bugs/bug-574-late-archive-claimed-too-little.md) | an archive that came back late made relays prune the only copies | mended |
+| [555](bugs/bug-555-restore-key-again.md) | `restore-key`, run again, asked for a replaced key | mended |
+| [556](bugs/bug-556-cosigners-void.md) | a cosigner's `void` succeeds for a draft or a settled trade of another's | mended |
 | [557](bugs/bug-557-a-cancellation-and-a-later-side-wait-for-each-other.md) | a cancellation and a later side wait for each other | mended |
 | [558](bugs/bug-558-a-fixed-trade-is-cancelled-in-a-backlog.md) | a fixed trade is cancelled in a backlog | mended |
 | [559](bugs/bug-559-a-backup-is-copied-over-a-gateway.md) | a backup is copied over a gateway | mended |
 | [560](bugs/bug-560-a-replay-blames-the-ledger-for-a-cancellation.md) | a replay blames the ledger for a cancellation | mended |
 | [561](bugs/bug-561-a-hold-waits-behind-a-repeat.md) | a hold waits behind a repeat | mended |
 | [562](bugs/bug-562-linked-pairs-are-slow.md) | linked pairs are slow | mended |
+| [563](bugs/bug-563-gateway-reported-given-up-days.md) | after `--refs-since`, a gateway wrote false statements | mended |
+| [564](bugs/bug-564-carried-trade-could-settle-twice.md) | after `--refs-since`, an open trade's ref was in no history | mended |
+| [565](bugs/bug-565-volunteer-archive-not-awaited.md) | after a restart, relays didn't wait for an archive that had volunteered | mended |
 | [566](bugs/bug-566-a-cancellation-frees-a-linked-trade.md) | a cancellation frees a linked trade | mended |
-| [575](bugs/bug-575-forged-block-was-replaced.md) | a trial's judge took a replaced block for the forged one | mended |
+| [568](bugs/bug-568-false-dropped-for-a-payout.md) | a file's `wait` false was dropped for a payout | mended |
+| [569](bugs/bug-569-stale-answers-on-waking.md) | a node that had just woken called a confirmed transfer unknown | mended |
 | [570](bugs/bug-570-release-passed-a-limit.md) | releasing a trade paid its claims past a user's limits | mended |
 | [571](bugs/bug-571-holder-blocked-coupons.md) | any holder could block coupons without a record date | mended |
 | [572](bugs/bug-572-in-order-overtook.md) | in a backlog, a file's lines lost their order | mended |
 | [573](bugs/bug-573-backlog-refused-payments.md) | a backlog had covered payments refused | mended |
+| [574](bugs/bug-574-late-archive-claimed-too-little.md) | an archive that came back late made relays prune the only copies | mended |
+| [575](bugs/bug-575-forged-block-was-replaced.md) | a trial's judge took a replaced block for the forged one | mended |
 | [576](bugs/bug-576-a-cancellation-passes-a-linked-release.md) | a cancellation passes a linked release | mended |
 | [577](bugs/bug-577-a-cancellation-waits-for-a-stuck-partner.md) | a cancellation waits for a stuck partner | mended |
 | [578](bugs/bug-578-cancelled-before-the-opening-is-final.md) | cancellations that are signed before a repo's opening is final make it a sale | mended |
 | [579](bugs/bug-579-early-release-pays-a-claim.md) | a limited user's early release of a sale makes its claim pay | mended |
 | [580](bugs/bug-580-stall-lapses-a-covered-circle.md) | a stall lapses a coupon or a circle that was covered in time | mended |
 | [581](bugs/bug-581-version-without-a-standby.md) | a version starts though a standby that is down has the old build | mended |
-| [593](bugs/bug-593-another-chains-signing-record.md) | a validator took another chain's signing record for its own | mended |
-| [594](bugs/bug-594-members-fill-a-relay-together.md) | several members together could fill a relay's memory | mended |
-| [612](bugs/bug-612-restart-undid-a-takeover.md) | a validator's restart undid a takeover for good | mended |
-| [613](bugs/bug-613-standby-behind-a-hung-twin.md) | a standby that was behind never replaced a hung twin | mended |
-| [614](bugs/bug-614-slow-takeover-after-a-stall.md) | after a stall, a takeover took over 100 s | mended |
-| [615](bugs/bug-615-standbys-without-first-machines.md) | standbys never linked while their first machines stayed down | mended |
-| [616](bugs/bug-616-takeover-after-a-silent-cut.md) | a takeover after a silent cut took 18 s | mended |
-| [637](bugs/bug-637-standbys-beside-cut-off-twins.md) | standbys that need each other never link beside cut-off twins | mended |
-| [685](bugs/bug-685-leaf-waited-for-a-dead-standby.md) | a former relay waited for its dead standby before a new version | mended |
-| [687](bugs/bug-687-fork-with-a-handover-halts-late.md) | a fork whose longer chain has a handover halts nobody at first | mended |
-| [688](bugs/bug-688-hand-back-to-a-faulty-machine.md) | a standby handed back to a first machine that was still faulty | mended |
-| [690](bugs/bug-690-a-woken-validator-dropped-its-ledger-node.md) | a validator that woke from a pause dropped its sound ledger node | mended |
-| [691](bugs/bug-691-traffic-grew-in-a-stall.md) | the traffic between relays tripled in a stall | **open** |
-| [701](bugs/bug-701-a-former-relays-standby-spun.md) | the standby of a former relay took a whole core | mended |
-| [727](bugs/bug-727-unready-for-links-in-silence.md) | a relay that was not ready for want of links did not say so | mended |
-| [635](bugs/bug-635-half-silent-connections-of-a-client.md) | a client waited 30 s on connections that lost only what it sent | mended |
 | [582](bugs/bug-582-repeat-takes-any-receipt.md) | a repeated request took any receipt for its target's | mended |
-| [584](bugs/bug-584-hold-waits-for-a-fixed-trade.md) | a hold waits for an unrelated instruction | mended |
 | [583](bugs/bug-583-file-again-after-a-holiday.md) | a file that is run again after a holiday leaves a side unmatched | mended |
+| [584](bugs/bug-584-hold-waits-for-a-fixed-trade.md) | a hold waits for an unrelated instruction | mended |
 | [585](bugs/bug-585-transfer-takes-cover.md) | a transfer takes a due trade's cover in a backlog | mended |
 | [586](bugs/bug-586-cancellation-passes-through-afte.md) | a cancellation passes a release through an AFTE link | mended |
-| [600](bugs/bug-600-a-thousand-times-too-much.md) | `submit` pays a thousand times too much | mended |
 | [587](bugs/bug-587-cosigners-own-ref.md) | a cosigner's request is answered for its own ref | mended |
+| [588](bugs/bug-588-bucket-tests-measured-the-machine.md) | two tests of buckets depended on the machine's speed | mended |
+| [589](bugs/bug-589-unreadable-was-taken-for-damaged.md) | two 500s from the store made a node delete a sound checkpoint | mended |
+| [590](bugs/bug-590-no-checkpoint-after-an-import.md) | an archive that had skipped to a checkpoint gave its bucket none | mended |
+| [591](bugs/bug-591-health-ignored-histories.md) | an archive with holes in its members' histories was `healthy` | mended |
+| [592](bugs/bug-592-bucket-read-again-and-again.md) | an archive read its whole bucket again at each volume that it took over | mended |
+| [593](bugs/bug-593-another-chains-signing-record.md) | a validator took another chain's signing record for its own | mended |
+| [594](bugs/bug-594-members-fill-a-relay-together.md) | several members together could fill a relay's memory | mended |
+| [595](bugs/bug-595-a-broken-read-looks-like-a-fork.md) | a gateway takes a broken read for a fork | mended |
+| [596](bugs/bug-596-cash-statement-of-given-up-history.md) | a `camt.053` covers history that was given up | mended |
+| [597](bugs/bug-597-lost-repaired-blocks-went-unnoticed.md) | an archive that had lost `repaired/` was `healthy` | mended |
+| [598](bugs/bug-598-links-slowed-a-block.md) | one member's links or contests made a block take many seconds | mended |
+| [599](bugs/bug-599-repos-took-spare-room-all-day.md) | repos took spare room at any time of day | mended |
+| [600](bugs/bug-600-a-thousand-times-too-much.md) | `submit` pays a thousand times too much | mended |
 | [601](bugs/bug-601-typescript-drops-a-schedule.md) | TypeScript drops a date or a hold | mended |
 | [602](bugs/bug-602-one-relay-hides-outcomes.md) | one relay hides outcomes from a user's key in TypeScript | mended |
 | [603](bugs/bug-603-feed-after-refs-since.md) | TypeScript's feed omits settlements after `--refs-since` | mended |
@@ -768,113 +715,167 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [608](bugs/bug-608-console-denies-a-claim.md) | the console denies a claim that the member has paid | mended |
 | [609](bugs/bug-609-stranger-shuts-the-desk-page.md) | any member can shut another's Desk page | mended |
 | [610](bugs/bug-610-console-statement-has-no-warning.md) | the console gives no warning for a retired table's statement | mended |
+| [611](bugs/bug-611-test-took-another-child.md) | a test took a short-lived child for the ledger node | mended |
+| [612](bugs/bug-612-restart-undid-a-takeover.md) | a validator's restart undid a takeover for good | mended |
+| [613](bugs/bug-613-standby-behind-a-hung-twin.md) | a standby that was behind never replaced a hung twin | mended |
+| [614](bugs/bug-614-slow-takeover-after-a-stall.md) | after a stall, a takeover took over 100 s | mended |
+| [615](bugs/bug-615-standbys-without-first-machines.md) | standbys never linked while their first machines stayed down | mended |
+| [616](bugs/bug-616-takeover-after-a-silent-cut.md) | a takeover after a silent cut took 18 s | mended |
+| [617](bugs/bug-617-modify-ended-a-matched-trade.md) | one side ended a matched trade by changing it during a suspension | mended |
+| [618](bugs/bug-618-pruned-relay-refused-every-bundle.md) | after a quiet time, a relay refused every true bundle | mended |
+| [619](bugs/bug-619-rival-handover-learnt-again.md) | the way back from a fork stalled if operators took it one after another | mended |
+| [620](bugs/bug-620-init-took-a-rotated-key.md) | `init` took a key that had voted, after a rotation or a migration | mended |
+| [621](bugs/bug-621-settled-in-kept-history-paid-twice.md) | after `--refs-since`, a payment that had settled in the kept history could pay twice | mended |
+| [622](bugs/bug-622-retired-remote-archive.md) | a retired archive on another machine handed on nothing | mended |
+| [623](bugs/bug-623-damaged-opening-not-named.md) | a damaged `opening.state` was not named | mended |
+| [624](bugs/bug-624-buckets-out-of-reach.md) | a locked bucket, or any over HTTPS from the container, could not be used | mended |
 | [625](bugs/bug-625-each-key-tries-a-wrong-pin.md) | each key of one HSM token tries a wrong PIN again | mended |
+| [626](bugs/bug-626-restart-drops-statements.md) | a restart drops a day's statements | mended |
+| [627](bugs/bug-627-stand-in-holds-agreed-trades.md) | a waiting cancellation holds an agreed trade | mended |
+| [628](bugs/bug-628-closing-cancellation-jams.md) | a closing leg's cancellation jams in version 2 | mended |
+| [629](bugs/bug-629-advised-amount-rejected.md) | a cancellation with the advised amount is rejected | mended |
+| [630](bugs/bug-630-request-renewed-twice.md) | a request that was renewed twice is called a repeat | mended |
+| [631](bugs/bug-631-a-starting-ledger-node-cleared-4-gib.md) | a ledger node could clear 4 GiB as it started | mended |
+| [632](bugs/bug-632-repayment-overtook-a-cancellation.md) | a repayment overtook the cancellation of the one before it | mended |
 | [633](bugs/bug-633-a-pruned-ref-failed-its-batch.md) | one old ref failed the others of its batch | mended |
 | [634](bugs/bug-634-voided-amendment-seemed-undecided.md) | an amendment under a voided ref seemed undecided | mended |
+| [635](bugs/bug-635-half-silent-connections-of-a-client.md) | a client waited 30 s on connections that lost only what it sent | mended |
 | [636](bugs/bug-636-empty-own-node.md) | an empty `--own-node` meant the relays | mended |
+| [637](bugs/bug-637-standbys-beside-cut-off-twins.md) | standbys that need each other never link beside cut-off twins | mended |
+| [638](bugs/bug-638-turns-out-of-order.md) | later instructions changed the endings of those that waited | mended |
+| [639](bugs/bug-639-after-an-obstacle.md) | after an obstacle, a trade lost its priority or missed its cut-off | mended |
+| [640](bugs/bug-640-sellers-amount-before-the-match-is-read.md) | the seller's amount is rejected while the gateway is behind | mended |
+| [641](bugs/bug-641-the-audit-did-not-know-turns.md) | the audit called a transfer that awaited its turn a broken promise | mended |
+| [642](bugs/bug-642-a-later-cancellation-makes-room.md) | in a backlog, a later cancellation makes room for an earlier trade | mended |
+| [643](bugs/bug-643-split-block-reported-again.md) | a gateway that stopped within a block reports it again after `migrate` | mended |
+| [644](bugs/bug-644-two-instructions-for-a-holiday.md) | two equal instructions for a holiday are both accepted | mended |
+| [645](bugs/bug-645-part-before-acceptance.md) | a part is confirmed before its acceptance | mended |
+| [646](bugs/bug-646-claim-announced-again.md) | a replay announces a claim again | mended |
 | [647](bugs/bug-647-respelt-ref-pays-again.md) | a ref that a spreadsheet has respelt pays again | mended |
 | [648](bugs/bug-648-relays-beside-an-observer.md) | a desk with an observer takes relays' receipts | mended |
 | [649](bugs/bug-649-two-operators-both-needed.md) | by default, two operators are both needed | mended |
 | [650](bugs/bug-650-account-named-like-a-pledge.md) | an account that was named like a pledge stopped a migration | mended |
+| [651](bugs/bug-651-a-stall-gave-cover-away.md) | after a stall, what came later took a due trade's cover | mended |
+| [652](bugs/bug-652-an-early-close-ended-later-trades.md) | one day's early close ended the trades of other days | mended |
+| [653](bugs/bug-653-links-defeated-priority.md) | links defeated priority | mended |
+| [654](bugs/bug-654-file-after-a-holiday.md) | after an added holiday, a long file with `T+N` is never sent | mended |
 | [655](bugs/bug-655-restoring-an-operators-key.md) | a refused restoration took an operator's seat, and some operators could not be restored | mended |
+| [656](bugs/bug-656-observer-blamed-its-permit.md) | in a stall, an observer blamed its sound permit | mended |
+| [657](bugs/bug-657-audit-called-a-true-refusal-wrong.md) | the audit called a true refusal wrong | mended |
+| [658](bugs/bug-658-many-repos-had-coupons-refused.md) | a holder's repos had an issuer's coupons refused | mended |
+| [659](bugs/bug-659-no-quota-bounds-claims.md) | no quota bounds market claims | **open** |
+| [660](bugs/bug-660-two-rotations-at-once.md) | of two rotations at once, the slower replaced the other's key | mended |
+| [661](bugs/bug-661-founding-took-mistakes-in-silence.md) | `init` and `genesis` took mistakes in silence | mended |
+| [662](bugs/bug-662-idle-connections-took-all-files.md) | idle connections took all of a ledger node's files | mended |
+| [663](bugs/bug-663-healthy-with-emptied-files.md) | an archive was healthy with files that had been emptied | mended |
+| [664](bugs/bug-664-a-revoked-users-claim-was-paid.md) | a revoked user's trade still paid its market claim | mended |
+| [665](bugs/bug-665-a-failed-trade-lost-its-place.md) | a failed trade lost its place to a younger one | mended |
+| [666](bugs/bug-666-a-night-takes-over-ten-seconds.md) | a night's trades end after more than 10 s | **open** |
+| [667](bugs/bug-667-archives-standby.md) | an archive's standby was ready without the history | mended |
+| [670](bugs/bug-670-observer-left-its-only-source.md) | in an outage, an observer left its only source | mended |
+| [671](bugs/bug-671-links-that-were-wide.md) | one member's file delayed every other on links that had been wide | mended |
+| [672](bugs/bug-672-reencrypt-never-ended.md) | `bucket reencrypt` never ended on a bucket with versions | mended |
+| [673](bugs/bug-673-lost-disk-revived-an-archive.md) | a lost disk revived a founder's archive that had ended | **open** |
+| [674](bugs/bug-674-new-relays-that-cannot-link.md) | a change started though its new relays could not reach each other | mended |
+| [675](bugs/bug-675-petitions-among-many-relays.md) | a petition was too large for the express lanes of very many relays | mended |
 | [676](bugs/bug-676-a-promise-was-signed-as-no-schedule.md) | TypeScript signed a promise as no schedule, and an empty `--node` meant every relay | mended |
 | [677](bugs/bug-677-one-relay-kept-half-silent-connections-alive.md) | one relay that answered kept half-silent connections alive | **open** |
 | [678](bugs/bug-678-a-file-never-passed-a-narrow-uplink.md) | a file never got through a narrow uplink | mended |
 | [679](bugs/bug-679-a-limited-user-could-not-read-one-archive.md) | a limited user could not read pruned history from one archive | mended |
-| [656](bugs/bug-656-observer-blamed-its-permit.md) | in a stall, an observer blamed its sound permit | mended |
-| [660](bugs/bug-660-two-rotations-at-once.md) | of two rotations at once, the slower replaced the other's key | mended |
+| [680](bugs/bug-680-permit-overwrote-a-key.md) | `permit --out` overwrote a key | mended |
+| [681](bugs/bug-681-slow-new-relays.md) | a change waits only 26 s for its new relays | mended |
+| [682](bugs/bug-682-a-hung-remote-ledger-node.md) | a hung ledger node on another machine is not replaced | **open** |
+| [683](bugs/bug-683-large-envelopes-need-a-dispatch.md) | a large envelope with no dispatch is rejected | **open** |
+| [684](bugs/bug-684-the-zone-is-fixed.md) | a network's zone can't change | **open** |
+| [685](bugs/bug-685-leaf-waited-for-a-dead-standby.md) | a former relay waited for its dead standby before a new version | mended |
+| [686](bugs/bug-686-claim-says-repaid.md) | a coupon's claim says that the bond has been repaid | mended |
+| [687](bugs/bug-687-fork-with-a-handover-halts-late.md) | a fork whose longer chain has a handover halts nobody at first | mended |
+| [688](bugs/bug-688-hand-back-to-a-faulty-machine.md) | a standby handed back to a first machine that was still faulty | mended |
+| [689](bugs/bug-689-a-leaf-insists-at-the-start.md) | a leaf insists on a full relay as the network starts | **open** |
+| [690](bugs/bug-690-a-woken-validator-dropped-its-ledger-node.md) | a validator that woke from a pause dropped its sound ledger node | mended |
+| [691](bugs/bug-691-traffic-grew-in-a-stall.md) | the traffic between relays tripled in a stall | **open** |
 | [692](bugs/bug-692-an-index-paused-for-empty-heights.md) | a migrated archive was `repairing` for 64 heights | mended |
-| [699](bugs/bug-699-a-restart-cleared-an-observers-alert.md) | an observer that restarted and got no block raised no alert | mended |
-| [700](bugs/bug-700-root-locked-a-migrated-node-out.md) | `migrate` as root left directories that the node couldn't open | mended |
-| [703](bugs/bug-703-a-restored-network-stalled.md) | a network that was restored from its backups stalled for good | mended |
-| [706](bugs/bug-706-unlisted-pieces-kept-the-old-key.md) | `bucket reencrypt` left pieces under the old key | mended |
-| [708](bugs/bug-708-a-backup-of-an-abandoned-chain.md) | an archive that was restored from an abandoned chain confirmed its transfers | mended |
-| [714](bugs/bug-714-a-crowded-archive-repairs-slowly.md) | a crowded archive stays `repairing` for long | **open** |
-| [721](bugs/bug-721-old-backups-undid-receipts.md) | the manual's way on from backups undid later receipts | mended |
-| [722](bugs/bug-722-a-lost-rotation-said-damaged.md) | the loser of two rotations was told that the bucket is damaged | mended |
-| [724](bugs/bug-724-ready-without-the-links.md) | a change completes though its new ledger nodes can't reach each other | mended |
-| [742](bugs/bug-742-cut-offs-in-utc.md) | cut-offs were in UTC for ever, and missed summer time | mended |
-| [755](bugs/bug-755-folders-on-two-volumes.md) | a gateway with folders on two volumes settled trades, and could not reply | mended |
-| [756](bugs/bug-756-the-last-try-of-a-pin.md) | an old PIN file locked a token in three runs | mended |
-| [761](bugs/bug-761-no-tables-of-zones.md) | without the machine's tables, every zone was refused | mended |
-| [730](bugs/bug-730-a-poor-buyers-claim-refused-trades.md) | a poor buyer's claim had covered trades refused | mended |
-| [728](bugs/bug-728-a-settled-file-fails-in-a-stall.md) | in a stall, a settled file with numeric refs gets no receipts | mended |
-| [729](bugs/bug-729-rotation-advice-in-a-circle.md) | the advice after two rotations went in a circle | mended |
-| [731](bugs/bug-731-two-spellings-at-once.md) | two spellings that are submitted at once both settle | mended |
-| [732](bugs/bug-732-joined-claims.md) | a group's joined claims had a top trade refused | mended |
-| [733](bugs/bug-733-a-forgetful-relay-gives-no-receipt.md) | a relay gives no receipt for a repeat, though it has the block | **open** |
-| [758](bugs/bug-758-stores-that-differ.md) | with 759 and 760: the bucket's commands on stores that differ | mended |
-| [747](bugs/bug-747-a-lost-third-ended-the-network.md) | if a third of stake was lost for good, so was the network | mended |
-| [810](bugs/bug-810-a-ledger-jumped-to-the-other-chain.md) | a ledger node jumped to the other chain of a fork before it halted | mended |
-| [734](bugs/bug-734-rivals-cost-too-many-checks.md) | a validator checks more signatures than its budget allows | **open** |
-| [735](bugs/bug-735-a-repeat-undid-a-later-decision.md) | a repeated command undid a later decision | mended |
-| [736](bugs/bug-736-undecided-looked-like-refused.md) | "undecided" had the exit status of a refusal | mended |
-| [737](bugs/bug-737-calendar-omitted-holidays.md) | with no node in reach, `calendar` omitted holidays | mended |
-| [744](bugs/bug-744-the-console-denied-a-block.md) | the console denied a block that it had | mended |
-| [738](bugs/bug-738-shared-cash-named-no-client.md) | with shared cash, a coupon named no client | mended |
-| [741](bugs/bug-741-replace-key-kept-a-thiefs-trades.md) | `replace-key` left a thief's trades waiting | mended |
-| [743](bugs/bug-743-tokens-sent-to-anyone.md) | the manual sent tokens to whoever answered | mended |
-| [745](bugs/bug-745-a-large-book-far-away.md) | a large book disabled `void`, `trades` and a new gateway | mended |
-| [746](bugs/bug-746-an-undone-receipt-verified.md) | the receipt of an undone transfer still verified | mended |
-| [910](bugs/bug-910-an-unconfirmed-restart-proved-a-receipt.md) | a restart that nobody had confirmed could prove a receipt | mended |
-| [911](bugs/bug-911-an-old-client-paid-past-a-restart.md) | a client of 0.2 paid past a restart | mended |
-| [912](bugs/bug-912-typescript-read-across-a-restart.md) | TypeScript read across a restart | mended |
-| [913](bugs/bug-913-restart-lost-was-not-exact.md) | `restart lost` listed too little, or too much | mended |
-| [914](bugs/bug-914-a-draft-passed-over-old-receipts.md) | a draft passed over receipts that were older than its files | mended |
-| [915](bugs/bug-915-a-programs-cursor-skipped-outcomes.md) | after a restart, a program's cursor skipped outcomes | mended |
-| [739](bugs/bug-739-a-gateway-moved-a-hundredth.md) | a gateway without `--face-decimals` moved a hundredth | mended |
-| [754](bugs/bug-754-a-bond-before-its-currency.md) | a bond that came before its currency got no terms | mended |
-| [764](bugs/bug-764-totals-added-purchases-to-sales.md) | `submit`'s totals added purchases to sales | mended |
-| [762](bugs/bug-762-a-long-account-cannot-pledge.md) | a long account can't pledge | mended |
-| [763](bugs/bug-763-open-trades-lack-their-cash-account.md) | `trades --json` lacks the cash account | mended |
-| [850](bugs/bug-850-mending-terms-dropped-the-unit.md) | mending a bond's terms dropped its unit | mended |
-| [851](bugs/bug-851-a-repeat-set-an-address-back.md) | a repeated `rotate-keys` set an address back | mended |
-| [852](bugs/bug-852-a-settled-file-failed-like-a-refusal.md) | a settled file failed like a refusal | mended |
-| [830](bugs/bug-830-a-late-link-was-dropped.md) | the gateway dropped an `AFTE` that the ledger would refuse | mended |
-| [740](bugs/bug-740-verify-only-warned.md) | `verify` only warned of what can't be relied on | mended |
-| [765](bugs/bug-765-a-signal-failed-an-export.md) | SIGTERM made `export --follow` fail | mended |
-| [767](bugs/bug-767-two-fixes-had-no-guard.md) | two fixes had lost their tests | mended |
-| [960](bugs/bug-960-a-read-only-opening.md) | a ledger node could not start if `opening.state` was read-only | mended |
-| [961](bugs/bug-961-a-key-that-cannot-be-marked.md) | a key on a read-only mount can get a second signing record | mended |
-| [748](bugs/bug-748-the-clock-starts-too-fast.md) | the settlement clock starts with a whole budget, and is slowed too late | mended |
-| [749](bugs/bug-749-a-return-replays-the-night.md) | a ledger node that returns replays a night in place of fetching a checkpoint | mended |
-| [751](bugs/bug-751-late-blocks-make-more-envelopes.md) | late blocks make clients send six times the envelopes | mended |
-| [752](bugs/bug-752-a-stalled-client-drops-links.md) | a client that stood still drops healthy links | mended |
-| [750](bugs/bug-750-proposers-leave-out-the-unchecked.md) | in a peak, proposers leave out what they have yet to check | mended |
-| [753](bugs/bug-753-relays-beyond-their-stake.md) | one validator in 16 is a relay, however little stake it has | mended |
-| [766](bugs/bug-766-rough-edges-for-a-custodian.md) | smaller faults of a custodian's commands | **open** |
-| [769](bugs/bug-769-no-room-for-a-thousand-clients.md) | a network of up to 16 relays may have no room for over 1,024 clients | **open** |
-| [770](bugs/bug-770-rows-sent-again-late.md) | desks sent rows again minutes late | mended |
-| [757](bugs/bug-757-an-answer-too-large-for-grpc.md) | a `Submit` settled, and gRPC refused its answer | mended |
-| [768](bugs/bug-768-containers.md) | a node refused a mounted key, and overlooked a container's limits | mended |
-| [725](bugs/bug-725-an-archive-waits-beside-its-bucket.md) | a restored archive waits for a block that its own bucket has | mended |
-| [661](bugs/bug-661-founding-took-mistakes-in-silence.md) | `init` and `genesis` took mistakes in silence | mended |
-| [662](bugs/bug-662-idle-connections-took-all-files.md) | idle connections took all of a ledger node's files | mended |
-| [643](bugs/bug-643-split-block-reported-again.md) | a gateway that stopped within a block reports it again after `migrate` | mended |
 | [693](bugs/bug-693-a-held-status-repeats-after-migrate.md) | a held trade's status can come twice after `migrate` | **open** |
 | [694](bugs/bug-694-a-hold-behind-a-long-listing.md) | a hold waits behind a long listing of the inbox | **open** |
 | [695](bugs/bug-695-typescript-dropped-nested-fields.md) | TypeScript dropped unknown fields one level down | mended |
 | [696](bugs/bug-696-respelt-ref-of-a-second-key.md) | a respelt ref of a second key paid again | mended |
 | [697](bugs/bug-697-a-held-sweeps-amount.md) | `trades` showed what a held sweep keeps as its amount | mended |
 | [698](bugs/bug-698-a-cut-off-observer-spoke-of-the-present.md) | an observer that was cut off called a confirmed transfer unknown | mended |
+| [699](bugs/bug-699-a-restart-cleared-an-observers-alert.md) | an observer that restarted and got no block raised no alert | mended |
+| [700](bugs/bug-700-root-locked-a-migrated-node-out.md) | `migrate` as root left directories that the node couldn't open | mended |
+| [701](bugs/bug-701-a-former-relays-standby-spun.md) | the standby of a former relay took a whole core | mended |
 | [702](bugs/bug-702-a-repeated-link-was-dropped.md) | of two `--after`, the first was dropped in silence | mended |
+| [703](bugs/bug-703-a-restored-network-stalled.md) | a network that was restored from its backups stalled for good | mended |
+| [704](bugs/bug-704-old-trades-halved-a-night.md) | many failed trades halved what the next night settled | mended |
 | [705](bugs/bug-705-passed-over-relays-stayed-in-line.md) | TypeScript kept asking the relays that it passes over | mended |
+| [706](bugs/bug-706-unlisted-pieces-kept-the-old-key.md) | `bucket reencrypt` left pieces under the old key | mended |
 | [707](bugs/bug-707-replace-key-beside-an-observer.md) | an operator's `replace-key` failed at a desk with an observer | mended |
+| [708](bugs/bug-708-a-backup-of-an-abandoned-chain.md) | an archive that was restored from an abandoned chain confirmed its transfers | mended |
+| [709](bugs/bug-709-a-rest-outlasts-a-stall.md) | a rest doesn't end during a stall | mended |
+| [710](bugs/bug-710-no-last-call-after-a-holiday.md) | in a long stall, a trade that a holiday has spared gets no last call | mended |
+| [711](bugs/bug-711-a-contesting-transfer-waits.md) | a transfer that contests a backlog waits for it | mended, but for one whose ending depends on it (666) |
+| [712](bugs/bug-712-a-nights-first-block.md) | ten members can make a night's first block take over an interval | **open** |
+| [713](bugs/bug-713-priorities-halve-a-large-night.md) | mixed priorities halve what a large night settles | mended |
+| [714](bugs/bug-714-a-crowded-archive-repairs-slowly.md) | a crowded archive stays `repairing` for long | **open** |
 | [715](bugs/bug-715-respelt-while-undecided.md) | a respelt ref pays again while its first spelling is undecided | mended |
+| [716](bugs/bug-716-a-vain-claim-refused-a-circle.md) | an older trade that could not settle had a circle refused | mended |
+| [717](bugs/bug-717-netting-passes-over-a-top-group.md) | netting gives a top group's cash to a normal payment | mended |
+| [718](bugs/bug-718-a-senior-still-loses-its-cover.md) | an older group that is short keeps only two debits | mended |
 | [719](bugs/bug-719-an-observer-cut-off-with-a-relay.md) | an observer that is cut off together with a relay gives old positions | mended |
 | [720](bugs/bug-720-void-of-two-refs.md) | `void` of two refs voided only the second | mended |
+| [721](bugs/bug-721-old-backups-undid-receipts.md) | the manual's way on from backups undid later receipts | mended |
+| [722](bugs/bug-722-a-lost-rotation-said-damaged.md) | the loser of two rotations was told that the bucket is damaged | mended |
 | [723](bugs/bug-723-spellings-in-an-old-history.md) | a respelt ref paid again through a node that was cut off | mended |
-| [644](bugs/bug-644-two-instructions-for-a-holiday.md) | two equal instructions for a holiday are both accepted | mended |
-| [645](bugs/bug-645-part-before-acceptance.md) | a part is confirmed before its acceptance | mended |
-| [646](bugs/bug-646-claim-announced-again.md) | a replay announces a claim again | mended |
-| [654](bugs/bug-654-file-after-a-holiday.md) | after an added holiday, a long file with `T+N` is never sent | mended |
-| [663](bugs/bug-663-healthy-with-emptied-files.md) | an archive was healthy with files that had been emptied | mended |
-| [667](bugs/bug-667-archives-standby.md) | an archive's standby was ready without the history | mended |
-| [670](bugs/bug-670-observer-left-its-only-source.md) | in an outage, an observer left its only source | mended |
-| [672](bugs/bug-672-reencrypt-never-ended.md) | `bucket reencrypt` never ended on a bucket with versions | mended |
-| [673](bugs/bug-673-lost-disk-revived-an-archive.md) | a lost disk revived a founder's archive that had ended | **open** |
-| [680](bugs/bug-680-permit-overwrote-a-key.md) | `permit --out` overwrote a key | mended |
-| [686](bugs/bug-686-claim-says-repaid.md) | a coupon's claim says that the bond has been repaid | mended |
+| [724](bugs/bug-724-ready-without-the-links.md) | a change completes though its new ledger nodes can't reach each other | mended |
+| [725](bugs/bug-725-an-archive-waits-beside-its-bucket.md) | a restored archive waits for a block that its own bucket has | mended |
+| [726](bugs/bug-726-hopeless-seniors-refused-a-top-trade.md) | two hopeless older trades had a top trade refused | mended |
+| [727](bugs/bug-727-unready-for-links-in-silence.md) | a relay that was not ready for want of links did not say so | mended |
+| [728](bugs/bug-728-a-settled-file-fails-in-a-stall.md) | in a stall, a settled file with numeric refs gets no receipts | mended |
+| [729](bugs/bug-729-rotation-advice-in-a-circle.md) | the advice after two rotations went in a circle | mended |
+| [730](bugs/bug-730-a-poor-buyers-claim-refused-trades.md) | a poor buyer's claim had covered trades refused | mended |
+| [731](bugs/bug-731-two-spellings-at-once.md) | two spellings that are submitted at once both settle | mended |
+| [732](bugs/bug-732-joined-claims.md) | a group's joined claims had a top trade refused | mended |
+| [733](bugs/bug-733-a-forgetful-relay-gives-no-receipt.md) | a relay gives no receipt for a repeat, though it has the block | **open** |
+| [734](bugs/bug-734-rivals-cost-too-many-checks.md) | a validator checks more signatures than its budget allows | **open** |
+| [735](bugs/bug-735-a-repeat-undid-a-later-decision.md) | a repeated command undid a later decision | mended |
+| [736](bugs/bug-736-undecided-looked-like-refused.md) | "undecided" had the exit status of a refusal | mended |
+| [737](bugs/bug-737-calendar-omitted-holidays.md) | with no node in reach, `calendar` omitted holidays | mended |
+| [738](bugs/bug-738-shared-cash-named-no-client.md) | with shared cash, a coupon named no client | mended |
+| [739](bugs/bug-739-a-gateway-moved-a-hundredth.md) | a gateway without `--face-decimals` moved a hundredth | mended |
+| [740](bugs/bug-740-verify-only-warned.md) | `verify` only warned of what can't be relied on | mended |
+| [741](bugs/bug-741-replace-key-kept-a-thiefs-trades.md) | `replace-key` left a thief's trades waiting | mended |
+| [742](bugs/bug-742-cut-offs-in-utc.md) | cut-offs were in UTC for ever, and missed summer time | mended |
+| [743](bugs/bug-743-tokens-sent-to-anyone.md) | the manual sent tokens to whoever answered | mended |
+| [744](bugs/bug-744-the-console-denied-a-block.md) | the console denied a block that it had | mended |
+| [745](bugs/bug-745-a-large-book-far-away.md) | a large book disabled `void`, `trades` and a new gateway | mended |
+| [746](bugs/bug-746-an-undone-receipt-verified.md) | the receipt of an undone transfer still verified | mended |
+| [747](bugs/bug-747-a-lost-third-ended-the-network.md) | if a third of stake was lost for good, so was the network | mended |
+| [748](bugs/bug-748-the-clock-starts-too-fast.md) | the settlement clock starts with a whole budget, and is slowed too late | mended |
+| [749](bugs/bug-749-a-return-replays-the-night.md) | a ledger node that returns replays a night in place of fetching a checkpoint | mended |
+| [750](bugs/bug-750-proposers-leave-out-the-unchecked.md) | in a peak, proposers leave out what they have yet to check | mended |
+| [751](bugs/bug-751-late-blocks-make-more-envelopes.md) | late blocks make clients send six times the envelopes | mended |
+| [752](bugs/bug-752-a-stalled-client-drops-links.md) | a client that stood still drops healthy links | mended |
+| [753](bugs/bug-753-relays-beyond-their-stake.md) | one validator in 16 is a relay, however little stake it has | mended |
+| [754](bugs/bug-754-a-bond-before-its-currency.md) | a bond that came before its currency got no terms | mended |
+| [755](bugs/bug-755-folders-on-two-volumes.md) | a gateway with folders on two volumes settled trades, and could not reply | mended |
+| [756](bugs/bug-756-the-last-try-of-a-pin.md) | an old PIN file locked a token in three runs | mended |
+| [757](bugs/bug-757-an-answer-too-large-for-grpc.md) | a `Submit` settled, and gRPC refused its answer | mended |
+| [758](bugs/bug-758-stores-that-differ.md) | with 759 and 760: the bucket's commands on stores that differ | mended |
+| [761](bugs/bug-761-no-tables-of-zones.md) | without the machine's tables, every zone was refused | mended |
+| [762](bugs/bug-762-a-long-account-cannot-pledge.md) | a long account can't pledge | mended |
+| [763](bugs/bug-763-open-trades-lack-their-cash-account.md) | `trades --json` lacks the cash account | mended |
+| [764](bugs/bug-764-totals-added-purchases-to-sales.md) | `submit`'s totals added purchases to sales | mended |
+| [765](bugs/bug-765-a-signal-failed-an-export.md) | SIGTERM made `export --follow` fail | mended |
+| [766](bugs/bug-766-rough-edges-for-a-custodian.md) | smaller faults of a custodian's commands | **open** |
+| [767](bugs/bug-767-two-fixes-had-no-guard.md) | two fixes had lost their tests | mended |
+| [768](bugs/bug-768-containers.md) | a node refused a mounted key, and overlooked a container's limits | mended |
+| [769](bugs/bug-769-no-room-for-a-thousand-clients.md) | a network of up to 16 relays may have no room for over 1,024 clients | **open** |
+| [770](bugs/bug-770-rows-sent-again-late.md) | desks sent rows again minutes late | mended |
+| [810](bugs/bug-810-a-ledger-jumped-to-the-other-chain.md) | a ledger node jumped to the other chain of a fork before it halted | mended |
+| [830](bugs/bug-830-a-late-link-was-dropped.md) | the gateway dropped an `AFTE` that the ledger would refuse | mended |
+| [850](bugs/bug-850-mending-terms-dropped-the-unit.md) | mending a bond's terms dropped its unit | mended |
+| [851](bugs/bug-851-a-repeat-set-an-address-back.md) | a repeated `rotate-keys` set an address back | mended |
+| [852](bugs/bug-852-a-settled-file-failed-like-a-refusal.md) | a settled file failed like a refusal | mended |
 | [865](bugs/bug-865-a-follower-lost-its-cover.md) | a junior took the cover of a trade that came after another | mended |
 | [866](bugs/bug-866-a-later-unit-held-a-claim.md) | in a backlog, a later unit of face amount held a claim | mended |
 | [867](bugs/bug-867-a-returning-node-decides-again.md) | a node that returns in a hard night takes the run's steps again | mended |
@@ -885,24 +886,31 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [895](bugs/bug-895-an-undated-cosignature-outlived-the-upgrade.md) | an undated cosignature of version 3 could settle after `void` had succeeded | mended |
 | [896](bugs/bug-896-no-ref-without-the-handovers.md) | a machine without the handovers cosigned with no ref on an upgraded network | mended |
 | [897](bugs/bug-897-void-saved-no-receipt.md) | `void` saved no receipt before version 4 | mended |
+| [910](bugs/bug-910-an-unconfirmed-restart-proved-a-receipt.md) | a restart that nobody had confirmed could prove a receipt | mended |
+| [911](bugs/bug-911-an-old-client-paid-past-a-restart.md) | a client of 0.2 paid past a restart | mended |
+| [912](bugs/bug-912-typescript-read-across-a-restart.md) | TypeScript read across a restart | mended |
+| [913](bugs/bug-913-restart-lost-was-not-exact.md) | `restart lost` listed too little, or too much | mended |
+| [914](bugs/bug-914-a-draft-passed-over-old-receipts.md) | a draft passed over receipts that were older than its files | mended |
+| [915](bugs/bug-915-a-programs-cursor-skipped-outcomes.md) | after a restart, a program's cursor skipped outcomes | mended |
 | [925](bugs/bug-925-signers-took-the-drafters-word.md) | those who sign a restart had to trust whoever drafted it | mended |
 | [926](bugs/bug-926-an-old-fork-was-taken-as-common.md) | a fork from before the halt files begin was taken as common | mended |
 | [927](bugs/bug-927-a-second-halt-undid-the-first.md) | halting again without the last restart's file undid the halt | mended |
 | [928](bugs/bug-928-drafts-without-a-time-after-a-restart.md) | after a restart, a signature without a time was believed too soon, or never | mended |
 | [929](bugs/bug-929-a-restart-claimed-too-much.md) | a restart claimed to withstand over a third of liars, and an old draft cut the desks' wait | mended |
-| [931](bugs/bug-931-a-feeds-cursor-names-no-chain.md) | after a restart, a feed's cursor can skip outcomes | mended |
 | [930](bugs/bug-930-checked-names-no-chain.md) | after a restart, a check of a ref on the lost chain can be believed | mended |
+| [931](bugs/bug-931-a-feeds-cursor-names-no-chain.md) | after a restart, a feed's cursor can skip outcomes | mended |
 | [940](bugs/bug-940-a-restart-deleted-kept-books.md) | clearing a bucket after a restart deleted books of the kept chain | mended |
 | [941](bugs/bug-941-an-archive-that-missed-a-restart-changed-the-bucket.md) | an archive that had missed a restart deleted the kept chain's newest blocks from a shared bucket | mended |
 | [942](bugs/bug-942-damaged-recent-blocks-stayed.md) | a damaged object of recent blocks was never written again | mended |
 | [943](bugs/bug-943-a-resolved-fork-came-back.md) | a new node took the abandoned chain of a fork that release 0.2 had resolved | mended |
+| [960](bugs/bug-960-a-read-only-opening.md) | a ledger node could not start if `opening.state` was read-only | mended |
+| [961](bugs/bug-961-a-key-that-cannot-be-marked.md) | a key on a read-only mount can get a second signing record | mended |
 | [965](bugs/bug-965-a-cosigners-ref-was-dropped.md) | both clients dropped a cosigner's ref if the draft had its signature already | mended |
 | [966](bugs/bug-966-an-old-note-spent-the-last-try.md) | a PIN file that had once been corrected could spend a token's last try | mended |
-| [975](bugs/bug-975-976-a-follower-can-still-lose-its-cover.md) | a junior can take the cover of a ninth follower | mended |
 | [976](bugs/bug-975-976-a-follower-can-still-lose-its-cover.md) | a junior can take the cover of a follower that an earlier one funds | mended |
 | [977](bugs/bug-977-a-seller-used-up-the-buyers-followers.md) | a seller could use up the followers that a run lists for its buyer | mended |
-| [1000](bugs/bug-1000-a-woken-trade-lapsed-late.md) | a trade that was woken past its time lapsed a block late | mended |
 | [985](bugs/bug-985-a-former-relay-stayed-below-a-night.md) | a former relay that restarted stayed below its last blocks, if those were a night's | mended |
+| [1000](bugs/bug-1000-a-woken-trade-lapsed-late.md) | a trade that was woken past its time lapsed a block late | mended |
 | [1011](bugs/bug-1011-hints-passed-on-to-an-older-build.md) | a faulty relay could have older relays ban honest ones | mended |
 | [1040](bugs/bug-1040-a-late-ready-vote.md) | a change never started if a new relay's Ready vote was always late | mended |
 | [1060](bugs/bug-1060-a-listing-changed-a-request-in-use.md) | a data race in the Go client's lists | mended |
@@ -920,48 +928,118 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1115](bugs/bug-1115-part-of-an-envelope-had-no-sending-time.md) | the Go client lost all its links over part of an envelope | mended |
 | [1116](bugs/bug-1116-bans-before-the-first-block.md) | a client that had banned every relay before its first block gave no warning | mended |
 | [1117](bugs/bug-1117-starved-desks-wait.md) | starved desks can get no receipts for 13 s while the chain goes on | **open** |
+| [1130](bugs/bug-1130-a-damaged-note-barred-a-relay.md) | a damaged note of its first build barred a relay | mended |
 | [1185](bugs/bug-1185-every-batcher-censors.md) | rows were late while every batcher censored | mended, but for what 298 to 300 list |
 | [1186](bugs/bug-1186-the-audit-let-an-open-trade-expire.md) | the audit let an open trade end as expired | mended |
+| [1200](bugs/bug-1200-unclear-answers-returned-the-bonds.md) | an unclear pacs.002 returned the bonds | mended |
+| [1201](bugs/bug-1201-serve-signed-made-up-hashes.md) | serve signed a lock with made-up hashes | mended |
+| [1202](bugs/bug-1202-the-forecast-left-out-a-locks-claims.md) | the forecast left out a lock's claims | mended |
+| [1203](bugs/bug-1203-a-lock-waited-for-cash-from-both.md) | a locked trade was listed as waiting for "cash from both" | mended |
+| [1204](bugs/bug-1204-a-test-awaited-an-unmatched-side.md) | the test of locks awaited a side that could never match | mended |
 | [1215](bugs/bug-1215-a-barred-builds-verdict-was-signed.md) | a relay signed a barred build's verdict once its ledger node had gone | mended |
 | [1216](bugs/bug-1216-a-silent-relay-was-barred-unawares.md) | a list of builds barred a relay that was away, without a word | mended |
 | [1217](bugs/bug-1217-a-restart-ousted-canaries-unawares.md) | a restart ousted canaries without a word | mended |
 | [1218](bugs/bug-1218-a-barred-standby-counted-as-ready.md) | a standby with a barred build counted as ready | mended |
 | [1219](bugs/bug-1219-the-naive-ledger-put-a-cycle-off.md) | the naive ledger put a missed cycle off for a repayment's record time | mended |
-| [1360](bugs/bug-1360-the-naive-ledger-counted-forgotten-claims.md) | the naive ledger counted claims that a trade had forgotten | mended |
-| [1130](bugs/bug-1130-a-damaged-note-barred-a-relay.md) | a damaged note of its first build barred a relay | mended |
-| [1200](bugs/bug-1200-unclear-answers-returned-the-bonds.md) | an unclear pacs.002 returned the bonds | mended |
-| [1201](bugs/bug-1201-serve-signed-made-up-hashes.md) | serve signed a lock with made-up hashes | mended |
-| [1202](bugs/bug-1202-the-forecast-left-out-a-locks-claims.md) | the forecast left out a lock's claims | mended |
-| [1203](bugs/bug-1203-a-lock-waited-for-cash-from-both.md) | a locked trade was listed as waiting for "cash from both" | mended |
 | [1230](bugs/bug-1230-another-members-aliases-sent-names.md) | with another member's aliases, names were sent openly | mended |
 | [1231](bugs/bug-1231-aliases-did-not-move-to-a-successor.md) | accounts with aliases did not move to a successor | mended |
 | [1232](bugs/bug-1232-set-relays-hid-the-observers.md) | `set-relays` said that only relays would read, beside observers | mended |
-| [1204](bugs/bug-1204-a-test-awaited-an-unmatched-side.md) | the test of locks awaited a side that could never match | mended |
 | [1233](bugs/bug-1233-a-gateway-lost-its-trades-to-new-aliases.md) | a gateway took new settings of aliases under its open trades | mended |
 | [1245](bugs/bug-1245-an-honest-leaf-was-banned-in-a-stall.md) | a relay banned an honest leaf in a stall | mended |
 | [1246](bugs/bug-1246-a-small-gathering-waited-out-an-overload.md) | a small gathering waited until an overload was over | mended |
+| [1260](bugs/bug-1260-new-keys-take-minutes.md) | hundreds of new keys take minutes to come into force | **open** |
+| [1261](bugs/bug-1261-the-ceiling-on-floods-leaks.md) | large envelopes get past the ceiling on floods | **open** |
 | [1270](bugs/bug-1270-desks-redialled-a-returning-relay.md) | desks called a returning relay every second | mended |
 | [1271](bugs/bug-1271-a-new-block-waited-for-an-inquiry.md) | catching up waited for an inquiry before each new block | mended |
 | [1272](bugs/bug-1272-a-slow-relay-chases-short-blocks.md) | a slow relay chased short blocks | mended |
-| [1260](bugs/bug-1260-new-keys-take-minutes.md) | hundreds of new keys take minutes to come into force | **open** |
-| [1261](bugs/bug-1261-the-ceiling-on-floods-leaks.md) | large envelopes get past the ceiling on floods | **open** |
+| [1285](bugs/bug-1285-a-first-uuid-can-wait-for-its-history.md) | a client's first UUID for a member could wait over 10 s | mended |
+| [1297](bugs/bug-1297-a-void-is-rejected-for-good.md) | a void of a ref that the ledger may have forgotten is rejected again and again | **open** |
+| [1300](bugs/bug-1300-a-starved-relay-returns-slowly.md) | a relay that is short of cores returns slowly | **open** |
+| [1330](bugs/bug-1330-an-observer-overfilled-express-lanes.md) | an observer overfilled a few express lanes | mended |
 | [1345](bugs/bug-1345-a-misspelt-currency-was-blamed-on-its-amount.md) | a file's misspelt currency was blamed on its amount | mended |
 | [1346](bugs/bug-1346-a-new-relay-never-heard-of-a-checkpoint.md) | a new relay never heard of a checkpoint | mended |
-| [1285](bugs/bug-1285-a-first-uuid-can-wait-for-its-history.md) | a client's first UUID for a member could wait over 10 s | mended |
-| [1300](bugs/bug-1300-a-starved-relay-returns-slowly.md) | a relay that is short of cores returns slowly | **open** |
+| [1360](bugs/bug-1360-the-naive-ledger-counted-forgotten-claims.md) | the naive ledger counted claims that a trade had forgotten | mended |
 | [1375](bugs/bug-1375-an-agent-never-started-after-a-restart.md) | an agent never started again after a restart of the network | mended |
 | [1376](bugs/bug-1376-a-restore-saved-no-handovers.md) | a restore from a bucket saved no handovers, so no restart could be drafted | mended |
 | [1377](bugs/bug-1377-many-funded-trades-wait-longer.md) | hostile members delay other trades for longer than in version 3 | **open** |
 | [1378](bugs/bug-1378-a-new-client-blamed-relays-for-a-restart.md) | a client that learnt of a confirmed restart took its relays for failed | mended |
 | [1395](bugs/bug-1395-left-feeds-used-up-a-connection.md) | feeds that were left used up a connection | mended |
 | [1396](bugs/bug-1396-a-slow-relay-heard-of-no-checkpoint.md) | a relay that fell behind short blocks heard of no checkpoint | mended |
-| [1330](bugs/bug-1330-an-observer-overfilled-express-lanes.md) | an observer overfilled a few express lanes | mended |
 | [1405](bugs/bug-1405-a-black-start-is-slow.md) | a black start's backlog takes 35 s | **open** |
-| [1406](bugs/bug-1406-waiting-transfers-hold-each-other-up.md) | waiting transfers hold each other up until the night ends | **open** |
+| [1406](bugs/bug-1406-waiting-transfers-hold-each-other-up.md) | waiting transfers hold each other up until the night ends | mended |
 | [1410](bugs/bug-1410-a-buyers-draft-was-not-reserved.md) | a draft that the buyer wrote was not reserved | mended |
 | [1415](bugs/bug-1415-a-lock-was-alleged-as-a-free-delivery.md) | a lock was alleged without its agent and amount | mended |
-| [1297](bugs/bug-1297-a-void-is-rejected-for-good.md) | a void of a ref that the ledger may have forgotten is rejected again and again | **open** |
 | [1416](bugs/bug-1416-a-lock-within-one-account.md) | a lock within one account got a late and garbled rejection | mended |
+| [1420](bugs/bug-1420-the-agent-paid-twice.md) | the agent paid twice once the buyer had another account | mended |
+| [1421](bugs/bug-1421-an-answer-was-deleted-unread.md) | the agent deleted a final answer unread | mended |
+| [1422](bugs/bug-1422-paid-bonds-were-returned.md) | the agent returned bonds that it had paid for | mended |
+| [1423](bugs/bug-1423-any-rejection-returned-the-bonds.md) | a rejection that meant "duplicate" or "not received" returned the bonds | mended |
+| [1424](bugs/bug-1424-an-empty-secret-gave-bonds-away.md) | an UNLOCK with an empty secret gave the bonds away | mended |
+| [1425](bugs/bug-1425-a-copied-allegement-delivered-free.md) | a sese.023 that repeated a lock's allegement was a free delivery | mended |
+| [1426](bugs/bug-1426-the-agent-misread-its-accounts.md) | the agent misread its file of accounts | mended |
+| [1427](bugs/bug-1427-a-payment-had-the-day-before.md) | after the evening's change of day, a pacs.009 had the day before | mended |
+| [1428](bugs/bug-1428-a-user-spent-its-firms-outside-cash.md) | a user with one empty account spent its firm's outside cash | mended |
+| [1429](bugs/bug-1429-an-answer-for-another-amount.md) | an ACSC for another amount delivered the bonds | mended |
+| [1430](bugs/bug-1430-a-links-own-id.md) | an ACSC with the link's own id was never acted on | mended |
+| [1431](bugs/bug-1431-two-agents-shared-folders.md) | two agents took each other's answers | mended |
+| [1432](bugs/bug-1432-an-agents-clerk-cancelled-locks.md) | any user at an agent's firm could cancel its locks | mended |
+| [1433](bugs/bug-1433-the-agent-needed-an-archive.md) | an agent hung without an archive | mended |
+| [1434](bugs/bug-1434-a-cut-off-agent-was-healthy.md) | an agent that was cut off said that it was healthy | mended |
+| [1435](bugs/bug-1435-services-lacked-a-nodes-shell.md) | the agent, serve and the gateway lacked what nodes have | mended |
+| [1436](bugs/bug-1436-a-hung-agent-stopped-other-trades.md) | an agent that did not answer stopped ordinary trades in a gateway | mended |
+| [1437](bugs/bug-1437-a-suspended-members-lock-without-its-agent.md) | nothing can end a suspended member's lock whose agent is lost | **open** |
+| [1438](bugs/bug-1438-an-unknown-status-was-deleted.md) | a pacs.002 with an unknown status was deleted in silence | mended |
+| [1439](bugs/bug-1439-a-repaid-locks-cash-named-no-trade.md) | the cash of a paid lock whose bond was repaid named no trade | mended |
+| [1440](bugs/bug-1440-secrets-that-everyone-could-read.md) | the agent took secrets that everyone could read | mended |
+| [1442](bugs/bug-1442-a-closed-out-repo-raised-claims.md) | a repo that was closed out raised a market claim | mended |
+| [1443](bugs/bug-1443-a-close-out-spared-what-awaited-approval.md) | a close-out spared a trade that awaited approval | mended |
+| [1444](bugs/bug-1444-old-versions-kept-wrong-endings-in-silence.md) | networks of old protocol versions kept wrong endings, and nothing warned of that | mended |
+| [1445](bugs/bug-1445-a-quorum-of-stake-had-no-quorum-of-seats.md) | with just under a third of stake away, transfers stopped | mended |
+| [1447](bugs/bug-1447-some-instructions-cost-grew-with-the-state.md) | many assignments or freezes stopped the chain | mended |
+| [1448](bugs/bug-1448-two-members-stopped-the-settlement-clock.md) | two members could stop the settlement clock | mended |
+| [1449](bugs/bug-1449-a-defaulter-put-off-its-close-out.md) | a defaulter could keep its close-out from ending its trades | mended |
+| [1450](bugs/bug-1450-a-backlog-changed-a-close-outs-endings.md) | in a backlog, a close-out changed other endings | mended |
+| [1451](bugs/bug-1451-no-freeze-reached-pledged-bonds.md) | no freeze reached an account's pledged bonds | mended |
+| [1452](bugs/bug-1452-work-that-nobody-paid-for.md) | three kinds of work that nobody paid for | mended |
+| [1453](bugs/bug-1453-no-quota-bounds-coupons-or-suspended-members.md) | no quota bounds the positions that coupons create, nor what a suspended member adds to archives | **open** |
+| [1454](bugs/bug-1454-a-late-link-after-a-settled-trade-is-refused.md) | a link after a settled trade is refused if it comes 10 s late | **open** |
+| [1455](bugs/bug-1455-a-repeat-called-an-ended-trade-open.md) | with one relay cut off, a repeat called an ended trade open | mended |
+| [1456](bugs/bug-1456-one-relay-made-a-settled-trade-open.md) | one lying relay made `status` call a settled trade open | mended |
+| [1457](bugs/bug-1457-a-block-opened-while-its-parent-was-fresh.md) | a read missed a settled transfer as a day or a night started | mended |
+| [1458](bugs/bug-1458-a-slow-clock-took-an-old-ledger-for-fresh.md) | a desk with a slow clock took an old ledger for fresh | mended |
+| [1459](bugs/bug-1459-amounts-a-hundred-times-too-large.md) | amounts were shown a hundred times too large | mended |
+| [1460](bugs/bug-1460-void-passed-a-settled-joint-trade.md) | `void` succeeded for a jointly signed trade that had settled | **open** |
+| [1461](bugs/bug-1461-closing-leg-under-the-wrong-sender.md) | a closing leg was listed under the wrong sender | mended |
+| [1462](bugs/bug-1462-serve-pays-a-respelt-ref-again.md) | `serve` paid twice for a ref in its other Unicode form | mended |
+| [1463](bugs/bug-1463-coupon-says-that-bonds-moved.md) | a coupon's receipt said that the holder's bonds had moved | mended |
+| [1464](bugs/bug-1464-face-amounts-off-by-a-hundred.md) | a bond with decimals was paid or moved wrongly by a hundred | **open** |
+| [1465](bugs/bug-1465-sweep-withdrawn-only-once.md) | the cash agent's routine took a daily sweep off the ledger only once | mended |
+| [1466](bugs/bug-1466-closed-out-sweep-did-not-settle.md) | a closed-out sweep was said not to have settled | mended |
+| [1467](bugs/bug-1467-a-faulty-relay-ignores-the-sending-time.md) | a faulty relay can settle a plain caller's instruction after its expiry | **open** |
+| [1468](bugs/bug-1468-may-have-settled-exits-as-refused.md) | what may have settled exited as a refusal does | mended |
+| [1470](bugs/bug-1470-approver-not-shown-an-unpaid-unlock.md) | the approver of `unlock --unpaid` was not shown what it gives away | mended |
+| [1471](bugs/bug-1471-console-hides-locks-and-ages.md) | the console showed a lock as a free delivery, and gave stale figures a false age | mended |
+| [1472](bugs/bug-1472-python-program-crashes-on-a-step.md) | the manual's Python program crashed for good at an open trade | mended |
+| [1478](bugs/bug-1478-totals-leave-out-outside-payments.md) | a file's totals left out its outside payments | mended |
+| [1479](bugs/bug-1479-account-name-as-a-formula.md) | two commands wrote another member's account name as a formula | mended |
+| [1480](bugs/bug-1480-repayment-has-no-supply-row.md) | a repayment left the issuer's statement with the bonds outstanding | mended |
+| [1485](bugs/bug-1485-a-revoked-key-signs-a-restart.md) | a suspended operator's revoked key signed a restart that took over a healthy chain | **open** |
+| [1490](bugs/bug-1490-the-console-verifies-a-given-up-receipt.md) | the console called a given-up receipt verified when its node didn't answer | mended |
+| [1491](bugs/bug-1491-an-undone-receipt-below-the-list.md) | `verify` passed an undone receipt from below the heights that a restart lists | **open** |
+| [1492](bugs/bug-1492-a-kept-transfer-is-called-given-up.md) | `verify` called a transfer that stands given up, and `export --stale` a true cursor | mended |
+| [1493](bugs/bug-1493-ledger-nodes-exit-after-a-restart.md) | after a restart that gave up a handover, ledger nodes exited at every start | mended |
+| [1494](bugs/bug-1494-a-restart-cannot-use-new-keys.md) | no restart could use validators that had replaced their keys since the backup | mended |
+| [1495](bugs/bug-1495-a-restart-past-a-change-of-operators.md) | a restart that gave up a change of operators spread to no peer, and spoiled the bucket | mended |
+| [1500](bugs/bug-1500-page-tokens-told-of-accounts.md) | an issuer read each account's holding, by making up page tokens | mended |
+| [1501](bugs/bug-1501-a-star-fitted-every-alias.md) | with aliases, a user of the accounts `A*` read and moved every client's | mended |
+| [1502](bugs/bug-1502-holders-were-read-without-the-notice.md) | after an assignment in version 3, holders were read without the notice | mended |
+| [1503](bugs/bug-1503-a-repeat-with-another-key-first.md) | a repeat with its keys in another order lifted a later suspension | mended |
+| [1504](bugs/bug-1504-register-wipes-a-bonds-terms.md) | the step for a bond's unit wiped its minimum, multiple and maturity | mended |
+| [1540](bugs/bug-1540-a-release-lifted-a-revocations-hold.md) | an earlier release lifted the hold of a later revocation | mended |
+| [1541](bugs/bug-1541-a-release-undid-a-settled-hold.md) | in a night, an earlier release undid a hold that had settled | mended |
+| [1553](bugs/bug-1553-a-restart-bars-the-build-that-all-run.md) | a restart from a backup barred the build that every relay ran, and approved a withdrawn one again | mended |
+| [1554](bugs/bug-1554-old-halt-files-count-as-present.md) | `restart draft` counted the halt files of an earlier restart as survivors | mended |
+| [1610](bugs/bug-1610-a-transfer-did-not-wait-for-a-held-lock.md) | in a backlog, a transfer was refused for lack of the bonds that a held lock was to deliver | mended |
 
 | What no design can mend | |
 |---|---|

@@ -1,5 +1,7 @@
 # Bug 1491: `verify` passed an undone receipt from below the heights that a restart lists
 
+**Open** for some restarts that earlier releases made.
+
 **How it showed.** A model-run review of the known issues found it by reading. On real processes, with halt files of 8 heights and a lost receipt that could not be traced to them, `verify` gave an older receipt status 0.
 
 **The cause.** A restart didn't say whether its list ended where the chains parted, or only where the files did. Verifiers assumed the first.
