@@ -184,40 +184,20 @@ func (f folders) sync(names ...string) error {
 	return nil
 }
 
-// claim renames messages in the inbox with the numbers after last, and returns their new names, less the prefix. A file
-// is renamed before it is read, so the back office can use the same name again at any moment. The caller syncs.
-func (f folders) claim(names []string, last uint64) (claimed []string, _ error) {
+// claim renames messages in the inbox with the numbers after last, and returns them. A file is renamed before it is read,
+// so the back office can use the same name again at any moment. The caller syncs.
+func (f folders) claim(names []string, last uint64, start func(func())) (claimed []*queued, _ error) {
+	times := f.timesOf("", names, start) // The renaming changes them.
 	for i, name := range names {
-		renamed := numbered(last+1+uint64(i), strings.TrimSuffix(name, filepath.Ext(name))) + messageSuffix
-		if err := f.fs.Rename(f.path(inboxFolder, name), f.path(inboxFolder, claimedPrefix+renamed)); err == nil {
-			claimed = append(claimed, renamed)
+		q := &queued{number: last + 1 + uint64(i), cameAt: times[i].moved}
+		q.name = numbered(q.number, strings.TrimSuffix(name, filepath.Ext(name))) + messageSuffix
+		if err := f.fs.Rename(f.path(inboxFolder, name), f.path(inboxFolder, claimedPrefix+q.name)); err == nil {
+			claimed = append(claimed, q)
 		} else if !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
 		}
 	}
 	return claimed, nil
-}
-
-// arrived returns the first messages in the inbox, in order, with none missing that came before one of them.
-//
-// A long listing is no snapshot: if A and then B arrive during it, it may have B alone. A second listing then has A too.
-// So the messages count only as far as two listings agree.
-func (f folders) arrived() ([]string, error) {
-	var listings [2][]string
-	for i := range listings {
-		names, err := f.fs.List(f.path(inboxFolder))
-		listings[i] = slices.DeleteFunc(names, func(name string) bool {
-			return !strings.EqualFold(filepath.Ext(name), messageSuffix) || strings.HasPrefix(name, ".")
-		})
-		if err != nil || len(listings[i]) == 0 {
-			return nil, err
-		}
-	}
-	first, second, agreed := listings[0], listings[1], 0
-	for agreed < min(len(first), len(second)) && first[agreed] == second[agreed] {
-		agreed++
-	}
-	return second[:agreed], nil
 }
 
 // readMessage reads a file of the inbox. Of a file that is too large it reads only one byte over the limit, which is

@@ -227,7 +227,7 @@ func (g *Gateway) recover() (err error) {
 	}
 	g.unanswered = g.state.unanswered()
 	unread, err := g.folders.recover(g.Progress.Written, func(number uint64) bool { return number <= g.Progress.Read && g.Waiting.rows[number] == nil })
-	if g.enqueue(unread); err != nil || len(unread) == 0 {
+	if g.requeue(unread); err != nil || len(unread) == 0 {
 		return err
 	}
 	return g.claim() // Finish the last claim, so that messages which arrived together are read together.

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"sync/atomic"
 	"time"
 
@@ -21,7 +22,9 @@ type lateDay struct {
 type olderProof struct {
 	statement *receipt.Statement
 	since     []receipt.FeedOutcome
-	err       error
+	// at is when the history had been read as far.
+	at  time.Time
+	err error
 }
 
 func (g *Gateway) closeLateDay() {
@@ -38,6 +41,9 @@ func (g *Gateway) closeLateDay() {
 	case older.err != nil:
 		g.lateDay = nil
 	case max(older.statement.Height, owed.AtLeast) < g.Progress.Cursor.Height:
+		if older.at = cmp.Or(older.at, g.now()); !g.knowsUnitsOf(older.statement.Positions, older.at) {
+			return
+		}
 		if g.closeDays(owed.Clock, g.workForward(older, owed.AtLeast), older.statement) {
 			g.Queries.set(serial, nil)
 		}

@@ -71,7 +71,7 @@ func (g *Gateway) takeInstruction(a arrival, q *queued, t *intake) (trouble erro
 	case t.isUndecided(in.Schedule.Links.After, a.number):
 		return errWait
 	}
-	if faults, trouble = g.judgeAfter(&in, q.listedAt); trouble != nil {
+	if faults, trouble = g.judgeAfter(&in, q.cameAt); trouble != nil {
 		return trouble
 	} else if faults != nil {
 		return g.rejectInstruction(a, faults)

@@ -38,6 +38,8 @@ type sequence struct {
 	// isTangled makes links, matches and cancellations likelier, and has the requests follow all instructions.
 	// hasHub instead gives one trade both its links, among a few sales. With isAgreed all are matched, and none is cancelled.
 	hasClaim, isTangled, hasHub, isAgreed, mayFix bool
+	// troubles is nil on a disk that has none.
+	troubles *troubles
 }
 
 func newSequence(seed uint64) *sequence {
@@ -49,9 +51,13 @@ func newSequence(seed uint64) *sequence {
 // newOffice returns an office before the first message, and the TxId of its market claim, if it has one.
 func (s *sequence) newOffice(t *testing.T) (o *office, claim string) {
 	o = inMemory(t)
+	return o, s.prepare(o)
+}
+
+func (s *sequence) prepare(o *office) (claim string) {
 	o.ownTrade("false")
 	if !s.hasClaim {
-		return o, ""
+		return ""
 	}
 	o.offer(o.purchase("SHORT", 5000))
 	o.sendAndSettle("short", o.sale("SHORT", "500.00", "5000"))
@@ -59,7 +65,7 @@ func (s *sequence) newOffice(t *testing.T) (o *office, claim string) {
 		Currency: "USD", Amount: 1, Record: midnight.UnixMilli(), Schedule: instruction.Schedule{Due: midnight.Add(time.Hour).UnixMilli()}})
 	o.now = midnight
 	o.settle()
-	return o, o.newest(func(in *instruction.Instruction) bool { return in.Kind == instruction.Claim }).Instruction.Ref
+	return o.newest(func(in *instruction.Instruction) bool { return in.Kind == instruction.Claim }).Instruction.Ref
 }
 
 func (s *sequence) anyTxID() string { return s.txIDs[s.IntN(len(s.txIDs))] }
@@ -241,6 +247,7 @@ func (s *sequence) playInHaste(o *office) (replies []file) {
 		}
 		sent = append(sent, next.label)
 		o.send(next.label, o.messageFor(next.label, s.under(next.label)...))
+		s.troubles.mayKill()
 		switch mishap := s.IntN(200); {
 		case mishap < 40:
 			o.Log("blocks:", 1+mishap%4)
@@ -269,6 +276,7 @@ func (s *sequence) playInHaste(o *office) (replies []file) {
 	}
 	// Whatever is stuck, each trade on the ledger must by now have been stopped as it was told to be.
 	o.run(3 * len(s.orders))
+	s.dropUnread(slices.Concat(replies, o.received))
 	isToBeStopped := func(id string) bool { return o.useOf(1, id) != nil && s.endsStopped(id) }
 	for _, id := range s.txIDs {
 		if isToBeStopped(id) {
@@ -276,6 +284,7 @@ func (s *sequence) playInHaste(o *office) (replies []file) {
 		}
 	}
 	s.offerAll(o, s.late, isToBeStopped)
+	s.troubles.endFlow()
 	s.finish(o)
 	return append(replies, o.received...)
 }
@@ -315,6 +324,9 @@ func (s *sequence) playInOrder(hasty *office, replies []file) *office {
 	o, _ := s.newOffice(hasty.T)
 	s.offerAll(o, s.early, always)
 	for i, next := range s.orders {
+		if s.cameLate(next, replies) {
+			continue
+		}
 		mark := s.markOf(i)
 		wasSent := hasty.newest(func(in *instruction.Instruction) bool { return instruction.MarkIn(in.Ref) == mark }) != nil
 		if next.change != toRelease || wasSent || !strings.Contains(strings.Join(repliesTo(next.label, replies), ""), "later hold") {
@@ -388,27 +400,32 @@ func (o *office) checkReplies(sent order, replies []file) {
 	}
 }
 
+// check draws the orders, and plays them in haste and in order.
+func (s *sequence) check(hasty *office, claim string) {
+	s.draw(hasty, claim)
+	replies := s.playInHaste(hasty)
+	orderly := s.playInOrder(hasty, replies)
+	for _, id := range s.txIDs {
+		if want := orderly.outcomeOf(id); hasty.outcomeOf(id) == instruction.Settled && want != instruction.Settled {
+			hasty.Errorf("%s has settled, and in order it is '%v'", id, want)
+		}
+		if s.fixed[id] && hasty.outcomeOf(id) == instruction.Cancelled {
+			hasty.Errorf("%s may not be cancelled, and was", id)
+		}
+		s.checkOwnHolds(hasty, id)
+	}
+	for _, sent := range s.orders {
+		hasty.checkReplies(sent, replies)
+	}
+}
+
 func TestNothingSettlesThatWouldNotIfEachMessageWereCarriedOutBeforeTheNext(t *testing.T) {
 	for seed := range uint64(*sequences) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			s := newSequence(seed)
 			hasty, claim := s.newOffice(t)
-			s.draw(hasty, claim)
-			replies := s.playInHaste(hasty)
-			orderly := s.playInOrder(hasty, replies)
-			for _, id := range s.txIDs {
-				if want := orderly.outcomeOf(id); hasty.outcomeOf(id) == instruction.Settled && want != instruction.Settled {
-					t.Errorf("%s has settled, and in order it is '%v'", id, want)
-				}
-				if s.fixed[id] && hasty.outcomeOf(id) == instruction.Cancelled {
-					t.Errorf("%s may not be cancelled, and was", id)
-				}
-				s.checkOwnHolds(hasty, id)
-			}
-			for _, sent := range s.orders {
-				hasty.checkReplies(sent, replies)
-			}
+			s.check(hasty, claim)
 		})
 	}
 }

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"hash/crc32"
 	"iter"
 	"slices"
 	"sync"
@@ -16,6 +17,10 @@ type queued struct {
 	number uint64
 	// listedAt is when it was found in the inbox. Its answer must reflect all that had been confirmed by then.
 	listedAt time.Time
+	// cameAt is when it reached the inbox, which may have been before a restart, or while the gateway was down.
+	cameAt time.Time
+	// contents is what its first reading found, and noted what the state has of that.
+	contents, noted fingerprint
 	// seen means that the file has been glanced at, which has set the next three.
 	seen bool
 	// about has the subject of an instruction, or that of each request.
@@ -34,6 +39,17 @@ type queued struct {
 	// hindrance is why the last try could not take it all. After a failure of the network, the next is not before the turn retryAt.
 	hindrance error
 	retryAt   int
+}
+
+// A fingerprint stands for the contents of a file, and is 0 before that has been read.
+type fingerprint int64
+
+// These are the fingerprints of messages that are to be rejected, whatever a later reading would find.
+const unopenable, altered fingerprint = -1, -2
+
+var faultsOfFiles = map[fingerprint]iso20022.Faults{
+	unopenable: faultOf("OTHR", "The file can't be opened. It must be a plain file that the gateway may read."),
+	altered:    faultOf("OTHR", "The file changed after it had come. Write it under another name, and then rename it."),
 }
 
 // An arrival is a message from the inbox.
@@ -70,7 +86,7 @@ func (g *Gateway) readAhead(first int) {
 	for i, q := range g.queue {
 		if q.number > g.Progress.Read {
 			g.Progress.Read = q.number
-			g.Waiting.set(q.number, &waiting{})
+			g.Waiting.set(q.number, &waiting{Came: q.cameAt.UnixMilli()})
 		}
 		switch {
 		case q.isInstruction && q.about[0].side == (side{}) && q.number < lastWaiting && foreseen < maxUrgent:
@@ -82,6 +98,13 @@ func (g *Gateway) readAhead(first int) {
 		}
 	}
 	sideBySide(g.start, len(due), func(i int) { due[i]() })
+	for _, q := range g.queue {
+		if q.noted != q.contents {
+			row := g.Waiting.rows[q.number]
+			row.Contents, q.noted = q.contents, q.contents
+			g.Waiting.set(q.number, row)
+		}
+	}
 }
 
 // parseForNextTurn parses the messages that the next turn will take or answer, while this one waits for the disk. It closes
@@ -96,8 +119,28 @@ func (g *Gateway) parseForNextTurn() <-chan struct{} {
 	return done
 }
 
+// contentsOf reads a message. The queue is too long to keep in memory, so each is read several times, and the first decides
+// what may overtake it. So every reading must find the same. Once one has failed or differed, all return nothing.
+func (g *Gateway) contentsOf(q *queued) []byte {
+	if q.contents < 0 {
+		return nil
+	}
+	data, err := g.folders.readMessage(claimedPrefix + q.name)
+	switch found := 1 + fingerprint(crc32.ChecksumIEEE(data)); {
+	case err != nil:
+		g.Log.Warn("a message can't be read", "error", err)
+		q.contents = unopenable
+	case q.contents != 0 && q.contents != found:
+		q.contents = altered
+	default:
+		q.contents = found
+		return data
+	}
+	return nil
+}
+
 func (g *Gateway) glance(q *queued) {
-	data, _ := g.folders.readMessage(claimedPrefix + q.name)
+	data := g.contentsOf(q)
 	if id := iso20022.GlanceAtTxID(data); id != "" {
 		q.seen, q.about, q.isInstruction = true, []subject{{txID: id, hasUnreadLinks: iso20022.MayHaveLinks(data)}}, true
 		q.mayBeFixed = iso20022.MayForbidRequests(data)
@@ -110,13 +153,11 @@ func (g *Gateway) parse(q *queued) *arrival {
 	if q.parsed != nil {
 		return q.parsed
 	}
-	data, err := g.folders.readMessage(claimedPrefix + q.name)
-	a := &arrival{data: data}
+	a := &arrival{data: g.contentsOf(q)}
 	a.number, a.label = splitName(q.name)
 	a.Message, a.faults = iso20022.Parse(a.data)
-	if err != nil {
-		g.Log.Warn("a message can't be read", "error", err)
-		a.faults = faultOf("OTHR", "The file can't be opened. It must be a plain file that the gateway may read.")
+	if q.contents < 0 {
+		a.faults = faultsOfFiles[q.contents]
 	}
 	if !q.seen {
 		q.seen, q.about, q.isInstruction = true, a.subjects(), a.Kind.IsInstruction()
@@ -165,7 +206,7 @@ func (g *Gateway) claim() (err error) {
 	g.listed = g.lookout.promote(g.listed, g.state, g.queue) // Never past a listing's first files, which it has not read.
 	if g.sinceListing++; len(g.listed) == 0 && g.sinceListing > len(g.queue)/(8*claimSize) {
 		g.sinceListing = 0
-		if g.listed, err = g.folders.arrived(); err != nil {
+		if g.listed, err = g.folders.arrived(g.start); err != nil {
 			return err
 		}
 		if g.lookout = new(lookout); len(g.listed) > claimSize {
@@ -185,7 +226,7 @@ func (g *Gateway) claim() (err error) {
 	var glancing sync.WaitGroup
 	defer glancing.Wait()
 	for names := range slices.Chunk(g.listed[:count], turnSize) {
-		claimed, err := g.folders.claim(names, last)
+		claimed, err := g.folders.claim(names, last, g.start)
 		if err != nil {
 			return err
 		}
@@ -193,11 +234,10 @@ func (g *Gateway) claim() (err error) {
 		if g.enqueue(claimed); g.desk == nil {
 			continue // The first turn will.
 		}
-		fresh := g.queue[len(g.queue)-len(claimed):]
 		glancing.Add(1)
 		g.start(func() {
 			defer glancing.Done()
-			for _, q := range fresh {
+			for _, q := range claimed {
 				g.glance(q)
 			}
 		})
@@ -206,9 +246,28 @@ func (g *Gateway) claim() (err error) {
 	return g.folders.sync(inboxFolder)
 }
 
-func (g *Gateway) enqueue(names []string) {
-	for _, name := range names {
-		number, _ := splitName(name)
-		g.queue = append(g.queue, &queued{name: name, number: number, listedAt: g.now()})
+func (g *Gateway) enqueue(claimed []*queued) {
+	for _, q := range claimed {
+		if q.listedAt = g.now(); q.cameAt.IsZero() || q.cameAt.After(q.listedAt) {
+			q.cameAt = q.listedAt
+		}
 	}
+	g.queue = append(g.queue, claimed...)
+}
+
+// requeue takes up the messages that an earlier process has claimed. If that had yet to note when one came, the time of its
+// writing stands for that, since no link should be refused for the gateway's own delay.
+func (g *Gateway) requeue(names []string) {
+	var claimed []*queued
+	for i, times := range g.folders.timesOf(claimedPrefix, names, g.start) {
+		q := &queued{name: names[i], cameAt: times.written}
+		q.number, _ = splitName(q.name)
+		if row := g.Waiting.rows[q.number]; row != nil {
+			if q.contents, q.noted = row.Contents, row.Contents; row.Came != 0 {
+				q.cameAt = time.UnixMilli(row.Came)
+			}
+		}
+		claimed = append(claimed, q)
+	}
+	g.enqueue(claimed)
 }

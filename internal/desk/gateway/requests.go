@@ -134,7 +134,9 @@ func (g *Gateway) takeRequests(a arrival, q *queued, heldUp, toBeHeld map[string
 			continue
 		}
 		g.takeRequest(a, i, requests[i], t)
-		g.Waiting.set(a.number, &waiting{append(g.Waiting.rows[a.number].Taken, i)})
+		row := g.Waiting.rows[a.number]
+		row.Taken = append(row.Taken, i)
+		g.Waiting.set(a.number, row)
 	}
 	return trouble
 }
@@ -168,6 +170,13 @@ func (g *Gateway) checkRequest(request *iso20022.Request, delaysHold bool) (t ta
 	}
 	request.SellersAmount = cmp.Or(g.entry(in.Target), new(entry)).SellersAmount
 	request.Faults, trouble = g.desk.Contradictions(*request, t.terms, t.source)
+	if isin := t.terms.ISIN; request.Faults != nil && g.hasOldUnit(isin) { // It may give a face amount by a new one.
+		if err := g.learnUnit(isin); err != nil && !delaysHold {
+			return t, err
+		}
+		g.doubtOldUnit(isin)
+		request.Faults, trouble = g.desk.Contradictions(*request, t.terms, t.source)
+	}
 	if request.Faults != nil && request.GivesAmount() && t.terms.Kind == instruction.Receive && request.SellersAmount == 0 {
 		var err error
 		if request.SellersAmount, err = g.sellersAmountOf(t.terms); err == nil {

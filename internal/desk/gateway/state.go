@@ -50,6 +50,9 @@ type state struct {
 type waiting struct {
 	// Taken are the places in it of the requests that have been.
 	Taken []int `json:",omitzero"`
+	// Came is when it reached the inbox, and Contents what it was first read as. Both are 0 in a state of release 0.3.
+	Came     int64       `json:",omitzero"`
+	Contents fingerprint `json:",omitzero"`
 }
 
 // A progress is saved whole in each record. A field that was left out at zero would get an earlier record's value back.

@@ -52,7 +52,9 @@ type drawn struct {
 	unposted []receipt.FeedOutcome
 	// heightBefore is that of the member's last outcome before those.
 	heightBefore uint64
-	err          error
+	// at is when the history had been read as far.
+	at  time.Time
+	err error
 }
 
 // post notes what an outcome did to the member's accounts, and gives notice of each movement of cash.
@@ -160,7 +162,10 @@ func (g *Gateway) writeStatements() {
 	g.noteEndOfDay()
 	defer g.closeLateDay()
 	result := g.drawing.result.Load()
-	if result == nil || result.err == nil && (result.statement.Height >= g.Progress.Cursor.Height || !g.knowsUnitsOf(result.statement.Positions)) {
+	if result == nil || result.err == nil && result.statement.Height >= g.Progress.Cursor.Height {
+		return
+	}
+	if result.at = cmp.Or(result.at, g.now()); result.err == nil && !g.knowsUnitsOf(result.statement.Positions, result.at) {
 		return
 	}
 	if result.unposted != nil && g.Progress.lacksCash() {

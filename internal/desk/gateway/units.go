@@ -21,13 +21,15 @@ const unitLife = time.Minute
 type units struct {
 	facts[string, []client.Asset]
 	read map[string]unit
-	// retryAt ends the pause in which reports go by old units, since the nodes have failed to give one again.
+	// retryAt ends the pause in which reports wait for no unit that was known, since the nodes have failed to give one again.
 	retryAt time.Time
 }
 
 type unit struct {
 	decimals int
 	readAt   time.Time
+	// isDoubted says that it is old, and could not be read again in time. Replies then count in the ledger's units.
+	isDoubted bool
 }
 
 func (u *units) note(assets []client.Asset, now time.Time) {
@@ -59,18 +61,37 @@ func (g *Gateway) faceDecimalsOf(isin string) (int, error) {
 	return g.units.read[isin].decimals, nil
 }
 
-// lastFaceDecimalsOf is for what must not wait, such as the reply to a hold.
+var errOldUnit = errors.New("the bond's unit may have changed")
+
+// lastFaceDecimalsOf is for what must not wait, such as the reply to a hold. Before it is asked, an old unit must have been
+// learnt again or doubted.
 func (g *Gateway) lastFaceDecimalsOf(isin string) (int, error) {
-	if read, has := g.units.read[isin]; has {
+	switch read, has := g.units.read[isin]; {
+	case !has:
+		return g.faceDecimalsOf(isin)
+	case read.isDoubted:
+		return 0, errOldUnit
+	default:
 		return read.decimals, nil
 	}
-	return g.faceDecimalsOf(isin)
+}
+
+func (g *Gateway) hasOldUnit(isin string) bool {
+	_, has := g.units.read[isin]
+	return has && !g.hasRecentUnit(isin)
+}
+
+func (g *Gateway) doubtOldUnit(isin string) {
+	if g.hasOldUnit(isin) {
+		g.units.read[isin] = unit{readAt: g.units.read[isin].readAt, isDoubted: true}
+	}
 }
 
 // learnUnit fails until an asset can be reported on.
 func (g *Gateway) learnUnit(asset string) (trouble error) {
 	_, isKnown := g.units.read[asset]
 	if instruction.CheckISIN(asset) != nil || isKnown && g.now().Before(g.units.retryAt) {
+		g.doubtOldUnit(asset)
 		return nil
 	}
 	switch _, err := g.faceDecimalsOf(asset); {
@@ -79,6 +100,7 @@ func (g *Gateway) learnUnit(asset string) (trouble error) {
 	case errors.Is(err, errWait):
 		return err
 	case isKnown:
+		g.doubtOldUnit(asset)
 		g.units.retryAt = g.now().Add(unitLife)
 		return nil
 	default:
@@ -96,13 +118,20 @@ func (g *Gateway) learnNextUnit(outcomes []receipt.FeedOutcome) (trouble error) 
 	return trouble
 }
 
-// knowsUnitsOf reports whether some positions can be stated.
-func (g *Gateway) knowsUnitsOf(positions []receipt.Position) bool {
+// knowsUnitsOf reports whether some positions can be stated, with the postings. A unit that was recent when they had been
+// drawn serves to the end, since it may take longer than unitLife to learn or to state them all.
+func (g *Gateway) knowsUnitsOf(positions []receipt.Position, drawnAt time.Time) bool {
 	knowsAll := true
-	for _, position := range positions {
-		if _, isKnown := g.units.read[position.Asset]; !isKnown {
-			knowsAll = g.learnUnit(position.Asset) == nil && knowsAll
+	learn := func(asset string) {
+		if read, has := g.units.read[asset]; !has || drawnAt.Sub(read.readAt) >= unitLife {
+			knowsAll = g.learnUnit(asset) == nil && knowsAll
 		}
+	}
+	for _, position := range positions {
+		learn(position.Asset)
+	}
+	for _, p := range g.Postings.rows {
+		learn(p.Asset)
 	}
 	return knowsAll
 }
