@@ -78,7 +78,7 @@ func (m *metrics) watchBucket(k *bucket.Keeper) {
 		return
 	}
 	m.gauge("bucket_height", "The height up to which the bucket has the history in volumes.", nil, func() uint64 { return k.Status().Height })
-	m.gauge("bucket_newest_height", "The height of the newest block that the bucket has.", nil, func() uint64 { return k.Status().Newest })
+	m.gauge("bucket_newest_height", "The height up to which the bucket has every block, with its signatures.", nil, func() uint64 { return k.Status().Newest })
 	m.gauge("bucket_offloaded_height", "The height up to which blocks have left the disk.", nil, func() uint64 { return k.Status().Offloaded })
 	m.gauge("bucket_volumes", "Volumes in the bucket.", nil, func() uint64 { return k.Status().Volumes })
 	m.gauge("bucket_scrubbed_volumes", "Volumes that the present scrub has checked.", nil, func() uint64 { return k.Status().Scrubbed })

@@ -56,33 +56,34 @@ func (b *Bucket) readManifest(height uint64) (*replica.Manifest, []*chain.Finali
 	manifest, err := replica.CheckManifest(b.network, object.Label)
 	if errors.Is(err, chain.ErrUnknownElectorate) {
 		return nil, nil, err
+	} else if errors.Is(err, chain.ErrGivenUp) {
+		return nil, nil, fmt.Errorf("%s is %w: %w", object.Name(), vault.ErrDamaged, err)
 	} else if err != nil {
 		return nil, nil, falseIn(object.Name(), err)
 	}
 	return manifest, replica.ManifestProofs(object.Label), nil
 }
 
-// giveCheckpoint adds the node's newest checkpoint, unless some archive has lately added one.
+// giveCheckpoint adds the node's newest checkpoint, unless the bucket has one that will do.
 func (k *Keeper) giveCheckpoint() (worked bool, _ error) {
 	if k.unfinished != nil {
 		return k.finishCheckpoint(k.unfinished)
 	}
-	offered, period := k.config.Replica.Offered(), k.checkpointPeriod()
-	if offered == 0 || offered < k.checkpointDue || k.isOnOtherChain() {
+	offered := k.config.Replica.Offered()
+	if offered == 0 || k.willDo(k.checkpoint, offered) || k.isOnOtherChain() {
 		return false, nil
 	}
 	heights, err := k.manifests()
 	if err != nil {
 		return false, err
 	}
-	// One from far ahead is passed over, or a stray name could stop all others.
-	if at := slices.IndexFunc(heights, func(height uint64) bool { return height < offered+period }); at >= 0 && heights[at]+period > offered {
-		k.checkpointDue = heights[at] + period
-		return false, nil
-	} else if at != 0 && len(heights) > 0 && k.isSound(heights[0]) { // This node is behind.
-		k.checkpointDue = offered + period
-		return false, nil
+	for _, height := range heights[:min(len(heights), 2*keptManifests)] {
+		if k.willDo(height, offered) && k.isSound(height) { // A name may be stray, or of a chain that was given up.
+			k.checkpoint = min(height, offered) // This node may be behind, and unable to check that one.
+			return false, nil
+		}
 	}
+	heights = slices.DeleteFunc(heights, func(height uint64) bool { return height == offered })
 	offer, _ := k.config.Replica.Offer()
 	manifest, err := replica.CheckManifest(k.network, offer)
 	if err != nil { // It has just been replaced, or is being mended.
@@ -98,6 +99,13 @@ func (k *Keeper) giveCheckpoint() (worked bool, _ error) {
 	return err == nil, err
 }
 
+// willDo reports whether the bucket's checkpoint makes the one that the node offers needless. It doesn't if it is old, or if
+// only the node's would take a restore past blocks that the bucket lacks.
+func (k *Keeper) willDo(stored, offered uint64) bool {
+	hole := k.recent.cover.Load().hole
+	return stored > 0 && stored+k.checkpointPeriod() > offered && (stored >= hole || offered < hole)
+}
+
 // An unfinishedCheckpoint has its pieces in the bucket, and lacks its manifest. others and pieces are what the bucket had before.
 type unfinishedCheckpoint struct {
 	*replica.Manifest
@@ -106,17 +114,21 @@ type unfinishedCheckpoint struct {
 	pieces []string
 }
 
-// finishCheckpoint waits until the bucket has the block that vouches for the checkpoint. A ledger that is restored from the
-// checkpoint needs that block, to offer it to its peers.
+// finishCheckpoint waits until the bucket has the blocks up to the one that vouches for the checkpoint. A ledger that is restored
+// from the checkpoint needs that block, to offer it to its peers.
 func (k *Keeper) finishCheckpoint(c *unfinishedCheckpoint) (worked bool, _ error) {
-	if witness := replica.ManifestProofs(c.offer)[1].Header(); witness.Height > k.recent.height.Load() {
+	cover := k.recent.cover.Load()
+	if c.Height < cover.hole && cover.hole <= k.config.Replica.Offered() { // The node has skipped to a later one.
+		k.unfinished = nil
+		return true, nil
+	} else if witness := replica.ManifestProofs(c.offer)[1].Header(); c.Height < cover.hole || witness.Height > cover.top {
 		return false, nil
 	}
 	k.unfinished = nil
 	if err := ignoreRewritten(k.vault.Put(k.vault.Draft(vault.Numbered(manifestFolder, c.Height)).Finish(c.offer))); err != nil {
 		return false, err
 	}
-	k.checkpointDue = c.Height + k.checkpointPeriod()
+	k.checkpoint = c.Height
 	return true, k.tidyCheckpoints(c.Manifest, c.others, c.pieces)
 }
 

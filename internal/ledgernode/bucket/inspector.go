@@ -7,11 +7,14 @@ import (
 	"path/filepath"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/custody"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/histories"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/history"
 	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
 	"github.com/tidewater-clearing/tidewater/internal/storage/record"
@@ -68,8 +71,8 @@ func (i *Inspector) Expect(files disk.FS, directory string) (bool, error) {
 	return true, nil
 }
 
-// CheckRest checks all that is in no volume: the key's copy, the recent blocks, the history from before a migration, and the
-// books up to a height. It tells of each that is damaged or missing.
+// CheckRest checks all that is in no volume: the key's copy, the handovers, the recent blocks, the checkpoint that a restore starts
+// from, the history from before a migration, and the books up to a height. It tells of each that is damaged or missing.
 func (i *Inspector) CheckRest(height uint64, tell func(damage error)) error {
 	note := func(what any, err error) error {
 		if isFalse(err) {
@@ -87,6 +90,10 @@ func (i *Inspector) CheckRest(height uint64, tell func(damage error)) error {
 	}
 	if err := note("the key's copy", i.reader.checkEscrow(i.settings)); err != nil {
 		return err
+	} else if err := note("the handovers", i.checkHandovers()); err != nil {
+		return err
+	} else if err := note("what a restore starts from", i.checkCheckpoint()); err != nil {
+		return err
 	} else if err := i.checkRuns(func(err error) error { return note("the recent blocks", err) }); err != nil {
 		return err
 	} else if err := i.checkInherited(check); err != nil || height <= i.reader.network.Origin.Height {
@@ -100,6 +107,56 @@ func (i *Inspector) CheckRest(height uint64, tell func(damage error)) error {
 		}
 	}
 	return err
+}
+
+// checkHandovers starts from the genesis, as a machine would that has nothing but the bucket.
+func (i *Inspector) checkHandovers() error {
+	known := epoch.HistoryOf(i.reader.network)
+	latest := known.Latest()
+	alone, err := epoch.NewHistory(i.reader.network.Genesis, known.Scheme())
+	if err == nil {
+		err = i.reader.extendHistory(alone)
+	}
+	if err == nil && !alone.Knows(latest.ID) {
+		err = fmt.Errorf("one that leads from epoch %d to epoch %d is missing or %w", alone.Latest().Number, latest.Number, vault.ErrDamaged)
+	}
+	return err
+}
+
+// checkCheckpoint reads the newest that no restart has given up, with all its pieces. A bucket without a block needs none.
+func (i *Inspector) checkCheckpoint() error {
+	heights, err := i.reader.manifests()
+	if err != nil {
+		return err
+	}
+	for _, height := range heights {
+		manifest, _, err := i.reader.readManifest(height)
+		if errors.Is(err, chain.ErrGivenUp) {
+			continue
+		} else if err == nil {
+			err = i.readPieces(manifest)
+		}
+		if err != nil {
+			return fmt.Errorf("checkpoint %d: %w", height, err)
+		}
+		return nil
+	}
+	if runs, err := i.reader.runs(); err != nil || len(runs) == 0 && i.counts[0] == 0 {
+		return err
+	}
+	return fmt.Errorf("every checkpoint is %w", vault.ErrMissing)
+}
+
+func (i *Inspector) readPieces(of *replica.Manifest) error {
+	var reading errgroup.Group
+	reading.SetLimit(piecesAtOnce)
+	for index, hash := range of.Pieces[:of.Needed] {
+		reading.Go(func() error {
+			_, err := i.reader.readPiece(hash, of.Sizes[index])
+			return err
+		})
+	}
+	return reading.Wait()
 }
 
 // checkRuns lists them before it asks where the volumes end, since an archive may replace runs by a volume at any time.

@@ -47,10 +47,10 @@ type Keeper struct {
 	reread uint64
 	// askAgainAt has the files that the disk lacks, and that the bucket has failed to give.
 	askAgainAt map[replica.File]time.Time
-	// checkpointDue is the height from which the next checkpoint is wanted. unlisted are the pieces that the last one left over.
-	checkpointDue uint64
-	unlisted      map[string]bool
-	unfinished    *unfinishedCheckpoint
+	// checkpoint is the height of the newest that the bucket is known to have, or 0. unlisted are the pieces that the last one left over.
+	checkpoint uint64
+	unlisted   map[string]bool
+	unfinished *unfinishedCheckpoint
 	// mendTurn and scrubAt are for mend and scrub.
 	mendTurn int
 	scrubAt  time.Time
@@ -98,7 +98,8 @@ func (b *Bucket) Keep(config Config) (*Keeper, error) {
 		{name: "scrubbing", step: k.scrub, pause: time.Second},
 		{name: "reading what it has taken over", step: k.readUnread, pause: time.Second},
 	}
-	k.recent = &uploader{Bucket: b, config: config, floor: k.recentFloor}
+	k.recent = &uploader{Bucket: b, config: config, inVolumes: func() uint64 { return max(k.extent.Load().height, k.network.Origin.Height) }}
+	k.recent.cover.Store(new(cover))
 	k.uploading = &duty{name: "adding recent blocks", step: k.recent.step, pause: lookPause}
 	k.scrubAt = config.Now().Add(scrubPause)
 	if err := k.loadNotes(); err != nil {
@@ -308,7 +309,7 @@ func (k *Keeper) putShard(s shard) error {
 type Status struct {
 	// Height is the last that the bucket has in its Volumes. Offloaded is the last that has left the disk.
 	Height, Volumes, Offloaded uint64
-	// Newest is the height of the newest block that it has.
+	// Newest is the height up to which it has every block, with desks' signatures. A restore reaches that.
 	Newest uint64
 	// Scrubbed is how many volumes the present scrub has checked, and Damaged how many objects are yet to be mended.
 	Scrubbed, Damaged uint64
@@ -333,7 +334,7 @@ func (k *Keeper) Status() Status {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	status := k.status
-	if status.Newest = k.recent.height.Load(); status.Failure == "" && k.uploading.failure != nil {
+	if status.Newest = k.recent.cover.Load().whole; status.Failure == "" && k.uploading.failure != nil {
 		status.Failure = k.uploading.failure.Error()
 	}
 	damaged := k.books.nameDamaged()

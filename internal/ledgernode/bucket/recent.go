@@ -27,7 +27,7 @@ const (
 	lookPause, uploadPause = 200 * time.Millisecond, time.Second
 	// relistPause is how often it sees which of those objects the bucket has.
 	relistPause = time.Minute
-	// gapPause is how often it goes back to blocks that its disk lacked. A restore can't get past those.
+	// gapPause is how often it goes back to blocks that its disk lacked, or had without desks' signatures.
 	gapPause = 3 * time.Second
 )
 
@@ -68,10 +68,10 @@ func parseRun(name string) (r run, isRun bool) {
 type uploader struct {
 	*Bucket
 	config Config
-	// floor returns the height up to which no run is wanted.
-	floor func() uint64
-	// height is the last that it has seen to.
-	height atomic.Uint64
+	// inVolumes returns the height up to which the keeper has seen to volumes.
+	inVolumes func() uint64
+	// cover is what the bucket was last seen to have.
+	cover atomic.Pointer[cover]
 	// lastGiven is the name of the run that it has added last.
 	lastGiven atomic.Pointer[string]
 
@@ -79,24 +79,22 @@ type uploader struct {
 	maxBytes int
 	// held are the bucket's runs of this node's chain.
 	held []run
-	// volumes is a number that the bucket is known to have at least.
-	volumes uint64
+	// volumes is a number that the bucket is known to have at least, and volumesEnd is their last height.
+	volumes, volumesEnd uint64
 	// epoch is the newest whose handover the bucket has.
 	epoch chain.Hash
 	// turn counts the times that it has seen to the handovers.
 	turn int
-	// next is the lowest height that it has not come to since the last listing.
-	next               uint64
-	relistAt, uploadAt time.Time
-	// passedOver is the lowest height that the disk lacked, or 0. It is tried again at returnAt.
-	passedOver uint64
-	returnAt   time.Time
+	// next is the lowest height that it has not come to. At returnAt it starts from the bottom again.
+	next                         uint64
+	relistAt, uploadAt, returnAt time.Time
 	// rereadTo is the last height of the run that was last read again.
 	rereadTo uint64
 }
 
 // step adds one run, if one is due.
 func (u *uploader) step() (worked bool, err error) {
+	defer func() { u.cover.Store(new(coverOf(u.held, max(u.inVolumes(), u.volumesEnd), u.floor()))) }()
 	if now := u.config.Now(); !now.Before(u.relistAt) {
 		if err := u.relist(); err != nil {
 			return false, err
@@ -110,12 +108,11 @@ func (u *uploader) step() (worked bool, err error) {
 	if err := u.giveHandovers(); err != nil {
 		return false, err
 	}
-	if u.passedOver > 0 && !u.config.Now().Before(u.returnAt) {
-		u.next, u.passedOver = min(u.next, u.passedOver), 0
+	if now := u.config.Now(); !now.Before(u.returnAt) {
+		u.next, u.returnAt = 0, now.Add(gapPause)
 	}
 	first, last := u.nextHole(final)
 	if first > last || last == final && !u.isDue(first, last) {
-		u.height.Store(max(u.height.Load(), first-1))
 		return false, nil
 	}
 	return true, u.give(first, last)
@@ -140,16 +137,15 @@ func (u *uploader) relist() error {
 	if err != nil {
 		return err
 	}
-	volumesEnd, err := u.provenEnd()
-	if err != nil {
+	if u.volumesEnd, err = u.provenEnd(); err != nil {
 		return err
 	}
-	known, floor := map[run]bool{}, max(u.floor(), volumesEnd)
+	known, floor := map[run]bool{}, max(u.floor(), u.volumesEnd)
 	for _, r := range u.held {
 		known[r] = true
 	}
 	u.held = slices.DeleteFunc(listed, func(r run) bool { return r.last <= floor || !known[r] && !u.isOwn(r) })
-	u.maxBytes, u.next, u.epoch = settings.Bytes, floor+1, chain.Hash{}
+	u.maxBytes, u.next, u.epoch = settings.Bytes, 0, chain.Hash{}
 	return nil
 }
 
@@ -195,15 +191,18 @@ func (u *uploader) isOwn(r run) bool {
 	return err == nil && shortHash(own.Hash()) == r.hash
 }
 
-// nextHole returns the next heights in a row that the bucket lacks, or has without desks' signatures.
+// nextHole returns the next heights in a row that the bucket lacks, or has without signatures that the disk has by now.
 func (u *uploader) nextHole(final uint64) (first, last uint64) {
-	first = max(u.next, u.floor()+1)
+	first = max(u.next, u.floor()+1, u.volumesEnd+1)
+	unsigned := u.config.Store.Unsigned()
 	for _, r := range u.held {
-		if r.isSigned && r.first > first {
+		overlaps := func(gap store.Gap) bool { return gap.First <= r.last && r.first <= gap.Last }
+		if !r.isSigned && !slices.ContainsFunc(unsigned, overlaps) {
+			continue
+		} else if r.first > first {
 			return first, min(r.first-1, final)
-		} else if r.isSigned {
-			first = max(first, r.last+1)
 		}
+		first = max(first, r.last+1)
 	}
 	return first, final
 }
@@ -223,9 +222,7 @@ func (u *uploader) give(first, last uint64) error {
 		made.last, made.hash, made.isSigned = height, shortHash(block.Final.Hash()), made.isSigned && isSigned
 	}
 	if len(frames) == 0 {
-		if u.next = u.afterGap(first); u.passedOver == 0 {
-			u.passedOver, u.returnAt = first, u.config.Now().Add(gapPause)
-		}
+		u.next = u.afterGap(first)
 		return nil
 	}
 	if !slices.Contains(u.held, made) {
@@ -238,7 +235,6 @@ func (u *uploader) give(first, last uint64) error {
 		}
 	}
 	u.next = made.last + 1
-	u.height.Store(max(u.height.Load(), made.last))
 	return nil
 }
 
@@ -310,9 +306,9 @@ func (b *Bucket) readRuns(runs []run) (blocks [][]store.WholeBlock, errs []error
 	return blocks, errs
 }
 
-// recentFloor returns the height up to which runs are not wanted, as a rule because volumes have those blocks.
-func (k *Keeper) recentFloor() uint64 {
-	return max(k.extent.Load().height, k.network.Origin.Height, max(k.config.Replica.Final().Height, maxRunHeights)-maxRunHeights)
+// floor returns the height up to which runs are not wanted, as a rule because volumes have those blocks.
+func (u *uploader) floor() uint64 {
+	return max(u.inVolumes(), max(u.config.Replica.Final().Height, maxRunHeights)-maxRunHeights)
 }
 
 // tidyRuns removes some of those that are no longer wanted. It also notes the newest, for an Inspector.
@@ -321,7 +317,7 @@ func (k *Keeper) tidyRuns() (worked bool, _ error) {
 	if name := k.recent.lastGiven.Load(); name != nil {
 		k.notes.Run = *name
 	}
-	floor := k.recentFloor()
+	floor := k.recent.floor()
 	if floor == k.tidiedTo || k.isOnOtherChain() {
 		return false, nil
 	}

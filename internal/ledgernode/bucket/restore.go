@@ -43,7 +43,7 @@ func (b *Bucket) Restore(into *store.Store, opening *io.SectionReader, tell func
 	}
 	volumesEnd, err := r.takeVolumes()
 	if err == nil {
-		err = r.takeRuns(volumesEnd)
+		err = errors.Join(r.takeRuns(volumesEnd), into.SaveGaps())
 	}
 	restored := Restored{Final: r.ledger.Final()}
 	if r.beyond > restored.Final.Height {
@@ -128,11 +128,12 @@ func (r *restorer) takeRuns(volumesEnd uint64) error {
 	if err != nil {
 		return err
 	}
-	runs = slices.DeleteFunc(runs, func(each run) bool { return each.last <= min(volumesEnd, r.ledger.Final().Height) })
+	left := min(volumesEnd, r.ledger.Final().Height) // A run may begin below this, and the disk must have all of a volume or none.
+	runs = slices.DeleteFunc(runs, func(each run) bool { return each.last <= left })
 	for some := range slices.Chunk(runs, piecesAtOnce) {
 		blocks, errs := r.readRuns(some)
 		for i, err := range errs {
-			for _, block := range blocks[i] {
+			for _, block := range slices.DeleteFunc(blocks[i], func(b store.WholeBlock) bool { return b.Final.Height <= left }) {
 				if err := r.passOver(r.take(block)); err != nil {
 					return err
 				}
@@ -175,8 +176,12 @@ func (r *restorer) take(block store.WholeBlock) error {
 			return err
 		}
 	}
-	if height <= final.Height {
-		return r.keepOlder(block, isSigned)
+	if height <= final.Height { // The bucket may have a block twice: without its signatures, and with them.
+		err := r.keepOlder(block, isSigned)
+		if _, lacking := r.ledger.SignedOnDisk(height); lacking == nil {
+			r.store.MarkSigned(store.Gap{First: height, Last: height})
+		}
+		return err
 	}
 	if err := r.ledger.Replay(replica.PastBlock{Final: block.Final, Contents: batches}); err != nil {
 		return err
