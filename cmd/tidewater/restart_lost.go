@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -10,20 +11,24 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tidewater-clearing/tidewater/client"
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/cli"
 	"github.com/tidewater-clearing/tidewater/internal/desk/receiptfile"
 	"github.com/tidewater-clearing/tidewater/internal/desk/statement"
+	"github.com/tidewater-clearing/tidewater/internal/storage/durable"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
 func newRestartLostCommand() *cobra.Command {
 	var d memberDesk
+	var renewalPath string
 	command := &cobra.Command{
 		Use:   "lost --key FILE RECORD...",
 		Short: "List what a restart has undone of your receipts and exports",
@@ -31,7 +36,11 @@ func newRestartLostCommand() *cobra.Command {
 what "tidewater export" has printed. Each is compared with your proven history since the chains parted.
 
 What both chains settled is not listed, and nor is what you have sent again since. NOW is the last outcome that the
-ref has had on the kept chain. Send what is lost again under the same ref, which never settles twice.`,
+ref has had on the kept chain.
+
+Lost refusals, voids, holds and cancellations are listed apart, and a file is written that renews them. Submit that file
+first: otherwise a line that was refused could settle beside the one that you sent in its place. Then send the rest again
+under the same refs. Only receipts show what was stopped, so give all that you have. An export has only movements.`,
 		Example: "  tidewater restart lost --key desk.key monday.jsonl gateway/receipts movements.csv",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, paths []string) error {
@@ -44,17 +53,20 @@ ref has had on the kept chain. Send what is lost again under the same ref, which
 					return err
 				}
 				losses.Show = d.names.Receipt
-				r := &records{verification: verification{verifier: c.Verifier()}, losses: losses, report: lossReport{Lost: []*statement.Loss{}, Statements: []string{}}}
+				r := &records{verification: verification{verifier: c.Verifier()}, losses: losses, report: lossReport{Statements: []string{}}}
 				for _, path := range paths {
 					if err := filepath.WalkDir(path, r.visit); err != nil {
 						return err
 					}
 				}
-				lost, since, err := losses.Find(ctx, c, signer)
-				if err != nil {
+				if r.report.Findings, err = losses.Find(ctx, c, signer); err != nil {
 					return err
 				}
-				r.report.Lost, r.report.Common, r.report.Since = append(r.report.Lost, lost...), losses.Common(), since
+				r.report.noteRestarts(c.Restarts())
+				last := r.report.Restarts[len(r.report.Restarts)-1]
+				if err := r.report.writeRenewal(ctx, c, cmp.Or(renewalPath, fmt.Sprintf("renew-%d-%.8s.csv", signer.Member, last.ID.String()))); err != nil {
+					return err
+				}
 				if d.json {
 					return cli.PrintJSON(command.OutOrStdout(), r.report)
 				}
@@ -62,6 +74,7 @@ ref has had on the kept chain. Send what is lost again under the same ref, which
 			})
 		},
 	}
+	command.Flags().StringVar(&renewalPath, "out", "", "write the renewal to this `FILE`, and not to renew-MEMBER-RESTART.csv")
 	d.addFlags(command)
 	return command
 }
@@ -74,11 +87,52 @@ type records struct {
 }
 
 type lossReport struct {
-	Lost []*statement.Loss `json:"lost"`
+	statement.Findings
 	// Statements are the files of those that were given up.
-	Statements []string         `json:"statements"`
-	Common     uint64           `json:"common_height"`
-	Since      instruction.Date `json:"replay_from,omitzero"`
+	Statements []string `json:"statements"`
+	// RenewalFile is empty if there is nothing to renew.
+	RenewalFile string         `json:"renewal_file,omitempty"`
+	Restarts    []knownRestart `json:"restarts"`
+
+	hasExport bool
+}
+
+type knownRestart struct {
+	ID     genesis.Hash `json:"id"`
+	Time   string       `json:"time"`
+	Common uint64       `json:"common_height"`
+}
+
+func (r *lossReport) noteRestarts(all []receipt.Restart) {
+	for _, restart := range all {
+		r.Restarts = append(r.Restarts, knownRestart{restart.ID, formatTime(int64(restart.Time)), restart.Common})
+	}
+}
+
+func (r *lossReport) writeRenewal(ctx context.Context, c *client.Client, path string) (err error) {
+	lines := r.Renewal.Lines
+	if len(lines) == 0 {
+		return nil
+	}
+	for i := range lines {
+		if lines[i].Ref == "" {
+			if lines[i].Ref, err = c.NewRef(ctx); err != nil {
+				return err
+			}
+		}
+	}
+	var text bytes.Buffer
+	if err := r.Renewal.WriteCSV(&text); err != nil {
+		return err
+	}
+	header, _, _ := bytes.Cut(text.Bytes(), []byte("\n"))
+	if old, _ := os.ReadFile(path); len(old) > 0 && !bytes.HasPrefix(old, header) {
+		return fmt.Errorf("%s exists, and is no renewal: name another file with --out", path)
+	} else if err := durable.WriteFile(path, text.Bytes()); err != nil {
+		return fmt.Errorf("the renewal can't be written, so name another file with --out: %w", err)
+	}
+	r.RenewalFile = path
+	return nil
 }
 
 func (r *records) visit(path string, entry fs.DirEntry, err error) error {
@@ -97,7 +151,7 @@ func (r *records) visit(path string, entry fs.DirEntry, err error) error {
 	if opening, failure := input.Peek(16); failure != nil && failure != io.EOF {
 		return failure
 	} else if statement.IsExport(opening) {
-		err = r.losses.AddExport(input, opening[0] == '{')
+		err, r.report.hasExport = r.losses.AddExport(input, opening[0] == '{'), true
 	} else if len(opening) > 0 { // An export of JSON without a movement is empty.
 		err = receiptfile.Read(input, func(line int, data []byte) error {
 			err := r.addProof(path, data)
@@ -121,6 +175,9 @@ func (r *records) addProof(path string, data []byte) error {
 			givenUp.Common = min(doubt.Common, max(doubt.Height, 1)-1)
 		}
 	} else if !isGivenUp {
+		if claim, noReceipt := receipt.UnverifiedClaim(data); err == nil && noReceipt == nil {
+			r.losses.AddKept(claim)
+		}
 		return err
 	}
 	if !receiptfile.OpensAsReceipt(data) && (receipt.IsStatement(data) || statement.IsProven(data)) {
@@ -137,18 +194,37 @@ func (r *records) addProof(path string, data []byte) error {
 func (r *lossReport) print(output io.Writer) error {
 	buffered := bufio.NewWriter(output)
 	table := tabwriter.NewWriter(buffered, 0, 0, 2, ' ', 0)
-	if len(r.Lost) > 0 {
-		fmt.Fprintln(table, "HEIGHT\tSENDER\tREF\tKIND\tWAS\tNOW")
-	}
-	for _, loss := range r.Lost {
-		fmt.Fprintf(table, "%d\t%d\t%s\t%s\t%s\t%s\n", loss.Height, loss.Sender, printable(loss.Ref), printable(loss.Kind), printable(loss.Was), cmp.Or(loss.Now, "nothing"))
+	printLosses(table, "", slices.DeleteFunc(slices.Clone(r.Lost), func(l *statement.Loss) bool { return l.IsStop }))
+	printLosses(table, "These refusals, voids, holds and cancellations were undone:\n", slices.DeleteFunc(slices.Clone(r.Lost), func(l *statement.Loss) bool { return !l.IsStop }))
+	for _, caution := range r.Renewal.Cautions {
+		fmt.Fprintf(table, "%s of member %d %s.\n", printable(caution.Ref), caution.Sender, caution.Advice)
 	}
 	for _, path := range r.Statements {
 		fmt.Fprintf(table, "%s is a statement that was given up. Draw it up again.\n", printable(path))
 	}
-	fmt.Fprintf(table, "%d lost. Everything up to height %d stands.\n", len(r.Lost), r.Common)
-	if r.Since != 0 {
-		fmt.Fprintf(table, "If your gateway refuses its state, replay from %v.\n", r.Since)
+	fmt.Fprintf(table, "%d lost, of what these records show. Everything up to height %d stands.\n", len(r.Lost), r.Common)
+	for i := 0; i < len(r.Restarts) && len(r.Restarts) > 1; i++ {
+		fmt.Fprintf(table, "The restart of %s has the common height %d.\n", r.Restarts[i].Time, r.Restarts[i].Common)
+	}
+	if r.hasExport {
+		fmt.Fprintln(table, "An export shows no refusal, void, hold or cancellation. Only your receipts do.")
+	}
+	fmt.Fprintf(table, "If your gateway refuses its state, replay from %v.\n", r.Since)
+	if r.RenewalFile != "" {
+		fmt.Fprintf(table, "Before you send anything else, run: tidewater submit %s --exact-refs --key FILE\n", printable(r.RenewalFile))
 	}
 	return errors.Join(table.Flush(), buffered.Flush())
+}
+
+func printLosses(table io.Writer, heading string, losses []*statement.Loss) {
+	if len(losses) > 0 {
+		fmt.Fprintln(table, heading+"HEIGHT\tSENDER\tREF\tKIND\tWAS\tNOW")
+	}
+	for _, loss := range losses {
+		kind := loss.Kind
+		if loss.Target != "" {
+			kind += " of " + loss.Target
+		}
+		fmt.Fprintf(table, "%d\t%d\t%s\t%s\t%s\t%s\n", loss.Height, loss.Sender, printable(loss.Ref), printable(kind), printable(loss.Was), cmp.Or(loss.Now, "nothing"))
+	}
 }

@@ -48,7 +48,8 @@ that is refused, and stops at one that is undecided.
 After an interruption, run the same command again: no line can settle twice, and each gets its
 first receipt. That is also how to learn what became of those that stayed open. The exit status
 is 0 only if every line settled or is open, and 3 if any is undecided.
-A VOID counts as settled if the command void would succeed.`,
+A VOID counts as settled if the command void would succeed. A line stays refused if a restart has
+undone its refusal, and --receipts has that.`,
 		Example: "  tidewater submit monday.csv --key desk.key --receipts monday.jsonl",
 		Args:    cobra.ExactArgs(1),
 		RunE:    func(command *cobra.Command, paths []string) error { return f.submit(command, paths[0]) },
@@ -79,6 +80,8 @@ type fileSubmission struct {
 	// signer has the first key.
 	signer instruction.Signer
 	tally  tally
+	// undone has the outcomes of the lines whose refusals a restart has given up, by their indexes.
+	undone map[int]instruction.Outcome
 	// If receipts are kept, they go into either allReceipts or folder.
 	allReceipts *receiptfile.Writer
 	folder      *receiptfile.Folder
@@ -150,6 +153,12 @@ func (f *fileSubmission) submit(command *cobra.Command, path string) (err error)
 
 func (f *fileSubmission) prepare(ctx context.Context, c *client.Client, lines []bulk.Line) error {
 	err := c.Ready(ctx)
+	if v := c.Verifier(); err == nil && v.Confirmed() > len(v.Restarts()) {
+		err = c.FetchHandovers(ctx)
+	}
+	if err == nil {
+		f.undone, err = voidUndoneRefusals(c.Verifier(), f.receipts, lines)
+	}
 	if err == nil {
 		err = meetEarlierSides(ctx, c, f.signer, lines)
 	}
@@ -287,6 +296,9 @@ func (f *fileSubmission) noteVoids(ctx context.Context, c *client.Client, answer
 		if verdict := j.void(ctx, r); verdict != nil {
 			line.Outcome, line.FirstOutcome, line.Error = errNotVoided.Error(), line.Outcome, strings.TrimPrefix(verdict.Error(), errNotVoided.Error()+": ")
 			t.Refused, t.unvoided = t.Refused+1, t.unvoided+1
+		} else if was, isUndone := f.undone[answer.Index]; isUndone {
+			line.Outcome, line.Error = was.String(), "that was before the restart, and a void was sent in its place so that nothing is paid twice"
+			t.Refused++
 		} else {
 			t.Settled++
 		}

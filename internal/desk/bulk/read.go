@@ -32,6 +32,12 @@ type Line struct {
 // Signers returns the keys that sign the line, its sender's first.
 func (l *Line) Signers() []instruction.Signer { return l.signers }
 
+// Void turns the line into its sender's void of its ref.
+func (l *Line) Void() {
+	in := &l.Instruction
+	*l = Line{Number: l.Number, Instruction: instruction.Instruction{Kind: instruction.Void, By: in.Sender(), Ref: in.Ref, Expiry: in.Expiry}, signers: l.signers[:1]}
+}
+
 // unasked stands for the hashes that a line leaves out.
 var unasked = instruction.Hashes{Delivers: instruction.Hash{1}, Returns: instruction.Hash{2}}
 

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -47,4 +48,17 @@ func TestADaysStatementsDoNotWaitAMinuteForACheckpoint(t *testing.T) {
 	o.settleAt(midnight, o.gift("AFTER", 300))
 	o.run(int(time.Minute / time.Second))
 	o.expectLast("semt.017 1001 1021 20\nsemt.002 1021")
+}
+
+func TestTheReceiptsOfAnAcceptanceAndACancellationAreFiled(t *testing.T) {
+	o := newOffice(t, sharedDisk{}, t.TempDir())
+	o.sendAndSettle("sale", o.sale("S"))
+	o.sendAndSettle("cancel", o.request(cancel, "S"))
+	var filed []string
+	for _, entry := range must.Get(os.ReadDir(o.root + "/receipts")) {
+		filed = append(filed, entry.Name()[strings.Index(entry.Name(), ".")+1:])
+	}
+	if slices.Sort(filed); strings.Join(filed, " ") != "status.cancel.json status.sale.json status.sale.json" {
+		t.Errorf("it has filed %v beside\n%s", filed, o.summary())
+	}
 }

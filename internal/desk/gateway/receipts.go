@@ -35,6 +35,7 @@ func (g *Gateway) note(outcome receipt.FeedOutcome) {
 	switch {
 	case source.Kind != "" && !isTrade:
 		g.reply(e.Label, source.Answer(e.Request, r.Outcome, cmp.Or(g.entry(e.Target), new(entry)).Standing))
+		g.keepProofOfStatus(e.Label, r)
 	case !isTrade:
 	case !own && in.Kind.OneSided():
 		g.noteAllegement(r)
@@ -110,7 +111,7 @@ func (g *Gateway) entryOf(r *receipt.Receipt) *entry {
 	return e
 }
 
-// report writes the replies for a trade's receipt. Beside a confirmation, which by itself proves nothing, it files the receipt too.
+// report writes the replies for a trade's receipt. It files the receipt too, since a confirmation by itself proves nothing.
 func (g *Gateway) report(r receipt.FeedOutcome, e *entry, source *iso20022.Message) {
 	g.Log.Info(r.Outcome.String(), "ref", r.Instruction.Ref, "height", r.Height)
 	ref, acted := r.Instruction.Ref, g.reading.acted
@@ -124,15 +125,25 @@ func (g *Gateway) report(r receipt.FeedOutcome, e *entry, source *iso20022.Messa
 	if e.Outcome == 0 && g.wasRaisedBeforeReplay(r.Receipt) {
 		background.Previous = instruction.AwaitingLink
 	}
-	for _, reply := range g.desk.Report(g.underTxID(r.Receipt), source, background) {
+	replies, isFiled := g.desk.Report(g.underTxID(r.Receipt), source, background), false
+	for _, reply := range replies {
 		// A gateway of format 1 may have confirmed it without a number, and with one it would look new.
 		if migratedAt, _ := g.Genesis.Origin(); r.Height > migratedAt {
 			reply = reply.OfOutcome(r.Number)
 		}
 		if g.reply(e.Label, reply); reply.Kind.IsConfirmation() {
 			g.keepProof(e.Label, reply.Kind, r.Receipt)
+			isFiled = true
 		}
 	}
+	if len(replies) > 0 && !isFiled {
+		g.keepProofOfStatus(e.Label, r.Receipt)
+	}
+}
+
+// keepProofOfStatus files the receipt of an outcome that has no confirmation. After a restart only that shows what was undone.
+func (g *Gateway) keepProofOfStatus(label string, r *receipt.Receipt) {
+	g.keepProof(label, "status", r)
 }
 
 // keepProof files a proof under the name of the last reply.

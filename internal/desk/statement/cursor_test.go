@@ -13,6 +13,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api/apitest"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
 // eachMovement is a Sink that calls itself.
@@ -54,6 +55,17 @@ func TestAnExportDoesNotGoOnFromAMovementThatWasGivenUp(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestNoProgressIsReportedFromACursorThatWasGivenUp(t *testing.T) {
+	stale, kept := must.Get(forkWith(t, "both", "given-up").export(Export{})), forkWith(t, "both")
+	err := Export{After: &stale[len(stale)-1].ID}.Events(kept.past(), kept.client, kept.signer(1), func(Event) {}, func(page *receipt.FeedPage) error {
+		t.Errorf("the caller hears that it has all up to height %d", page.Complete.Height)
+		return nil
+	})
+	if err == nil {
+		t.Error("it goes on from that cursor")
 	}
 }
 

@@ -95,6 +95,8 @@ func (e Export) Events(ctx context.Context, c *client.Client, signer instruction
 			found = true
 		case page.Head.Time > began: // No movement that was exported before can be still to come.
 			return errShort
+		default: // The caller must not hear of progress on a chain that may not have its cursor.
+			return nil
 		}
 		for i, outcome := range page.Outcomes {
 			if outcome.Receipt == nil {

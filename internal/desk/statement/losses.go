@@ -11,6 +11,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -23,14 +24,22 @@ type Loss struct {
 	Sender uint64 `json:"sender,string"`
 	Ref    string `json:"ref"`
 	Kind   string `json:"kind"`
+	Target string `json:"target,omitempty"`
 	// Height and Date are those of the block that was given up, and Was is the outcome or the movement in it.
 	Height uint64           `json:"height"`
 	Date   instruction.Date `json:"date"`
 	Was    string           `json:"was"`
 	// Now is the last outcome that the kept chain has had under that ref since the chains parted, or empty.
 	Now string `json:"now"`
+	// IsStop marks a refusal, a void, a hold or a cancellation. To send it again is not enough: see Renewal.
+	IsStop bool `json:"stop"`
 
 	isKept bool
+	// claim is nil for a row of an export.
+	claim *receipt.Claim
+	// A step can be repeated, as when a trade settles in equal parts. So one from before the restart stands for this record only
+	// if it has at least this height and this number.
+	leastHeight, leastNumber uint64
 }
 
 // Losses compares a desk's own receipts and exports with its proven history after a restart. Heights don't matter: what both
@@ -44,6 +53,10 @@ type Losses struct {
 	// common is the last height of which the desk's records can't have lost anything.
 	common   uint64
 	restarts []receipt.Restart
+	// oldest is the time of the oldest record, kept or not.
+	oldest uint64
+	// firstRow is the number of the outcome with which the present export begins.
+	firstRow uint64
 	all      []*Loss
 	// byFact has those that the history has yet to bear out, for each era. seen has the records that have been added, which files may repeat.
 	byFact []map[fact][]*Loss
@@ -62,7 +75,7 @@ func NewLosses(verifier *receipt.Verifier, member uint64) (*Losses, error) {
 	if len(restarts) == 0 {
 		return nil, errors.New("the network has not been restarted")
 	}
-	l := &Losses{verifier: verifier, member: member, common: sureOf(restarts[len(restarts)-1]), restarts: restarts, seen: map[string]bool{}}
+	l := &Losses{verifier: verifier, member: member, common: sureOf(restarts[len(restarts)-1]), restarts: restarts, oldest: math.MaxUint64, seen: map[string]bool{}}
 	for range len(restarts) + 1 {
 		l.byFact = append(l.byFact, map[fact][]*Loss{})
 	}
@@ -81,8 +94,20 @@ func (l *Losses) eraAt(time uint64) (era int) {
 	return era
 }
 
-// Common returns the last height up to which all of the desk's records stand.
-func (l *Losses) Common() uint64 { return l.common }
+// Common returns the last height up to which all stands that the desk has been told since its oldest record, whether or not it
+// has given a record of that. If it has given none with a time, every restart counts.
+func (l *Losses) Common() uint64 {
+	common := l.common
+	for _, restart := range l.restarts {
+		if l.oldest == math.MaxUint64 || l.oldest/1000 <= restart.Time/1000 {
+			common = min(common, sureOf(restart))
+		}
+	}
+	return common
+}
+
+// AddKept notes a receipt that stands.
+func (l *Losses) AddKept(claim receipt.Claim) { l.oldest = min(l.oldest, claim.Time) }
 
 func (l *Losses) add(record string, of fact, time uint64, loss *Loss) {
 	if byFact := l.byFact[l.eraAt(time)]; !l.seen[record] {
@@ -96,6 +121,7 @@ func (l *Losses) AddReceipt(claim receipt.Claim, by receipt.Restart) error {
 	if !in.Concerns(l.member) {
 		return fmt.Errorf("member %d is no party to it, so its history can't show what became of it", l.member)
 	}
+	l.oldest = min(l.oldest, claim.Time)
 	sure := sureOf(by)
 	for _, later := range l.restarts {
 		if later.Epoch > by.Epoch {
@@ -103,15 +129,28 @@ func (l *Losses) AddReceipt(claim receipt.Claim, by receipt.Restart) error {
 		}
 	}
 	if claim.Height > sure { // Otherwise it was only proven by a later block.
-		of, date := factOfOutcome(in, claim.Outcome, claim.Progress), l.verifier.Genesis().Calendar().DateAt(int64(claim.Time))
-		l.add(fmt.Sprint(claim.Height, of), of, claim.Time, &Loss{Sender: of.sender, Ref: in.Ref, Kind: in.Kind.String(), Height: claim.Height, Date: date, Was: claim.Outcome.String()})
+		of, date := factOfOutcome(in, claim.Outcome, claim.Progress), l.verifier.Genesis().Calendar().DateAt(claim.Progress.AsOf(int64(claim.Time)))
+		loss := &Loss{Sender: of.sender, Ref: in.Ref, Kind: in.Kind.String(), Target: in.Target, Height: claim.Height, Date: date, Was: claim.Outcome.String(), IsStop: isStop(&claim, l.member), claim: &claim}
+		if mayRepeat(in, claim.Outcome) && (loss.IsStop || claim.Outcome == instruction.Swept || claim.Outcome.Ended()) {
+			loss.leastHeight = claim.Height
+		}
+		l.add(fmt.Sprint(claim.Height, in.Ref, of), of, claim.Time, loss)
 		l.common = min(l.common, sure)
 	}
 	return nil
 }
 
 func factOfOutcome(in *instruction.Instruction, outcome instruction.Outcome, progress instruction.Progress) fact {
+	if in.Target != "" && isMadeUp(in.Ref) { // It has another each time that it is sent.
+		in = new(*in)
+		in.Ref = ""
+	}
 	return fact{in.Sender(), in.Ref, fmt.Sprint(string(in.AppendTerms(nil)), outcome, in.Moved(outcome, progress), progress.Total, progress.Closing)}
+}
+
+// mayRepeat reports whether one chain can have an outcome's fact twice.
+func mayRepeat(in *instruction.Instruction, outcome instruction.Outcome) bool {
+	return !outcome.Ended() || in.Target != "" && isMadeUp(in.Ref)
 }
 
 // IsExport tells an export from a proof by how it opens.
@@ -125,6 +164,7 @@ var comparedColumns = []string{"entry", "id", "height", "time", "date", "kind", 
 
 // AddExport adds an export, in CSV or JSON Lines.
 func (l *Losses) AddExport(export io.Reader, isJSON bool) error {
+	l.firstRow = math.MaxUint64
 	if !isJSON {
 		return csvfile.Read(export, comparedColumns, l.addRow)
 	}
@@ -172,9 +212,10 @@ func (l *Losses) addMovement(m *Movement, of fact) error {
 	if m.ID.Member != l.member {
 		return fmt.Errorf("movement %v is member %d's, and the key is member %d's", m.ID, m.ID.Member, l.member)
 	}
+	l.oldest, l.firstRow = min(l.oldest, milliseconds(m.Time)), min(l.firstRow, m.ID.Outcome)
 	for i, restart := range l.restarts {
 		if m.Height > sureOf(restart) && (i == len(l.restarts)-1 || m.Date <= l.verifier.Genesis().Calendar().DateAt(int64(restart.Time))) {
-			loss := &Loss{Sender: of.sender, Ref: of.ref, Kind: m.Kind, Height: m.Height, Date: m.Date, Was: of.what}
+			loss := &Loss{Sender: of.sender, Ref: of.ref, Kind: m.Kind, Height: m.Height, Date: m.Date, Was: of.what, leastNumber: l.firstRow}
 			l.add(fmt.Sprint(m.ID, m.Height, of), of, milliseconds(m.Time), loss)
 			l.common = min(l.common, sureOf(restart))
 		}
@@ -191,62 +232,116 @@ func describeMovement(quantity, asset, account string, counterparty uint64) stri
 	return "moved " + quantity + " " + asset + " in account " + account + ", with member " + decimal(counterparty)
 }
 
-// Find reads the member's history since the chains parted. It returns what that lacks, in the order of the old chain, and the
-// first date on which either chain has anything for the member since, or 0.
-func (l *Losses) Find(ctx context.Context, c *client.Client, signer instruction.Signer) (lost []*Loss, since instruction.Date, _ error) {
-	calendar, now := l.verifier.Genesis().Calendar(), map[fact]string{}
-	since = math.MaxInt32
-	for _, loss := range l.all {
-		now[fact{sender: loss.Sender, ref: loss.Ref}], since = "", min(since, loss.Date)
+// Findings are what a comparison has shown.
+type Findings struct {
+	// Lost is in the order of the old chain.
+	Lost []*Loss `json:"lost"`
+	// Common is as Losses.Common. Since is a date from which on the chains may differ.
+	Common  uint64           `json:"common_height"`
+	Since   instruction.Date `json:"replay_from"`
+	Renewal Renewal          `json:"renewal"`
+}
+
+// Find reads the member's history since the chains parted, and compares the records with it.
+func (l *Losses) Find(ctx context.Context, c *client.Client, signer instruction.Signer) (found Findings, err error) {
+	found = Findings{Lost: []*Loss{}, Common: l.Common()}
+	found.Since = l.verifier.Genesis().Calendar().DateAt(int64(timeUpTo(ctx, c, found.Common)))
+	var open client.OpenTrades // It is read first, so that the history has any trade that it lacks.
+	if len(newRenewer(l.member, l.all).stopped()) > 0 {
+		if open, err = c.OpenTrades(ctx, signer, nil); err != nil {
+			return found, err
+		}
 	}
-	err := c.Feed(ctx, signer, client.FeedRequest{From: receipt.Cursor{Height: l.common + 1}, OfThisChain: true}, func(page *receipt.FeedPage) error {
+	now := l.refsOfRecords()
+	err = c.Feed(ctx, signer, client.FeedRequest{From: receipt.Cursor{Height: found.Common + 1}, OfThisChain: true}, func(page *receipt.FeedPage) error {
 		for _, o := range page.Outcomes {
-			since = min(since, o.BusinessDate())
-			l.bearOut(factOfOutcome(&o.Instruction, o.Outcome, o.Progress), o.Time)
-			moved, supplied := Describe(o, l.member, calendar)
-			shown := moved
-			if l.Show != nil {
-				shown = MovementsOf(l.Show(o.Receipt), l.member)
-			}
-			for i, m := range slices.Concat(moved, supplied) {
-				if l.bearOutMovement(m); i < len(shown) && shown[i].Account != m.Account {
-					m.Account = shown[i].Account
-					l.bearOutMovement(m)
-				}
-			}
-			for _, ref := range []string{o.Instruction.Ref, Harmless(o.Instruction.Ref)} {
-				name := fact{sender: o.Instruction.Sender(), ref: ref}
-				if _, isWanted := now[name]; isWanted {
-					now[name] = o.Outcome.String()
+			found.Since = min(found.Since, o.BusinessDate())
+			l.bearOutAll(o)
+			in := &o.Instruction
+			for _, name := range []refName{nameOf(in), {in.Sender(), Harmless(in.Ref)}, {l.member, in.RefOf(l.member)}} {
+				if _, isWanted := now[name]; isWanted && o.Outcome != instruction.RefUsed {
+					now[name] = &receipt.Claim{Instruction: *in, Outcome: o.Outcome, Progress: o.Progress}
 				}
 			}
 		}
 		return nil
 	})
+	if err != nil {
+		return found, err
+	}
+	found.Renewal = newRenewer(l.member, l.all).renew(open.Trades, now)
 	for _, loss := range l.all {
-		if loss.Now = now[fact{sender: loss.Sender, ref: loss.Ref}]; !loss.isKept {
-			lost = append(lost, loss)
+		found.Since = min(found.Since, loss.Date)
+		if last := now[refName{loss.Sender, loss.Ref}]; last != nil && last.Instruction.Kind == instruction.Void {
+			loss.Now, loss.isKept = "void", loss.isKept || loss.IsStop && loss.claim.Outcome.Refused() && loss.claim.Progress.Total == instruction.Movement{}
+		} else if last != nil {
+			loss.Now = last.Outcome.String()
+		}
+		if !loss.isKept {
+			found.Lost = append(found.Lost, loss)
 		}
 	}
-	slices.SortStableFunc(lost, func(a, b *Loss) int { return cmp.Compare(a.Height, b.Height) })
-	if since == math.MaxInt32 {
-		since = 0
+	slices.SortStableFunc(found.Lost, func(a, b *Loss) int { return cmp.Compare(a.Height, b.Height) })
+	return found, nil
+}
+
+// refsOfRecords returns a map that has a key for each ref which the records name.
+func (l *Losses) refsOfRecords() map[refName]*receipt.Claim {
+	names := map[refName]*receipt.Claim{}
+	for _, loss := range l.all {
+		if names[refName{loss.Sender, loss.Ref}] = nil; loss.claim != nil {
+			in := &loss.claim.Instruction
+			names[targetOf(in)], names[refName{l.member, in.RefOf(l.member)}] = nil, nil
+		}
 	}
-	return lost, since, err
+	return names
+}
+
+// timeUpTo returns the time of a block. If no node shows it soon, it returns the chain's first time, from which a replay is safe too.
+func timeUpTo(ctx context.Context, c *client.Client, height uint64) uint64 {
+	const patience = 10 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	origin, began := c.Verifier().Genesis().Origin()
+	if height > origin {
+		if blocks, err := c.Blocks(ctx, height); err == nil && len(blocks) > 0 && blocks[0].Height <= height {
+			return blocks[0].Time
+		}
+	}
+	return uint64(began)
+}
+
+// bearOutAll takes an outcome of the kept chain off the list, with its movements.
+func (l *Losses) bearOutAll(o receipt.FeedOutcome) {
+	l.bearOut(factOfOutcome(&o.Instruction, o.Outcome, o.Progress), o.Time, o)
+	moved, supplied := Describe(o, l.member, l.verifier.Genesis().Calendar())
+	shown := moved
+	if l.Show != nil {
+		shown = MovementsOf(l.Show(o.Receipt), l.member)
+	}
+	for i, m := range slices.Concat(moved, supplied) {
+		if l.bearOutMovement(m, o); i < len(shown) && shown[i].Account != m.Account {
+			m.Account = shown[i].Account
+			l.bearOutMovement(m, o)
+		}
+	}
 }
 
 // bearOutMovement is bearOut for a row, whichever release has exported it.
-func (l *Losses) bearOutMovement(m Movement) {
-	if l.bearOut(factOfMovement(&m), milliseconds(m.Time)); m.isTurned {
-		l.bearOut(factOfMovement(new(m.withTurnedSender())), milliseconds(m.Time))
+func (l *Losses) bearOutMovement(m Movement, by receipt.FeedOutcome) {
+	if l.bearOut(factOfMovement(&m), milliseconds(m.Time), by); m.isTurned {
+		l.bearOut(factOfMovement(new(m.withTurnedSender())), milliseconds(m.Time), by)
 	}
 }
 
 // bearOut takes a record of a fact off the list, for its own era and each before. An era can have several, as of a trade that
 // settled in equal parts.
-func (l *Losses) bearOut(of fact, time uint64) {
-	for _, byFact := range l.byFact[:l.eraAt(time)+1] {
-		if records := byFact[of]; len(records) > 0 {
+func (l *Losses) bearOut(of fact, time uint64, by receipt.FeedOutcome) {
+	for era, byFact := range l.byFact[:l.eraAt(time)+1] {
+		mayBeEarlier := era == l.eraAt(by.Time) && mayRepeat(&by.Instruction, by.Outcome)
+		records := byFact[of]
+		if at := slices.IndexFunc(records, func(r *Loss) bool { return !mayBeEarlier || by.Height >= r.leastHeight && by.Number >= r.leastNumber }); at >= 0 {
+			records[0], records[at] = records[at], records[0]
 			records[0].isKept, byFact[of] = true, records[1:]
 		}
 	}

@@ -15,13 +15,17 @@ import (
 // restartedWith returns a chain that has been restarted after some transfers, and a desk that has confirmed that.
 func restartedWith(t *testing.T, refs ...string) *past {
 	p := forkWith(t, refs...)
+	p.restart()
+	return p
+}
+
+func (p *past) restart() {
 	p.stepAt(2*time.Hour, 4)
 	confirmed := []genesis.Hash{p.Restart()}
 	p.stepAt(3*time.Hour, 4)
 	p.client.Close()
 	p.client = must.Get(client.New(client.Options{Genesis: p.Genesis, Nodes: []client.Node{{Address: p.Nodes[0].Address}}, ConfirmedRestarts: confirmed}))
 	must.Get(p.client.Final(p.past()))
-	return p
 }
 
 func (p *past) exportText() string {
@@ -41,9 +45,9 @@ func (p *past) losses(exports ...string) *Losses {
 
 func (p *past) expectLost(losses *Losses, want ...string) {
 	p.t.Helper()
-	lost, _, err := losses.Find(p.past(), p.client, p.signer(1))
+	found, err := losses.Find(p.past(), p.client, p.signer(1))
 	var refs []string
-	for _, loss := range lost {
+	for _, loss := range found.Lost {
 		refs = append(refs, loss.Ref)
 	}
 	if err != nil || !slices.Equal(slices.Compact(refs), want) {

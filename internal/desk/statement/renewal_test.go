@@ -1,0 +1,184 @@
+package statement
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/client"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/desk/bulk"
+	"github.com/tidewater-clearing/tidewater/internal/desk/drafts"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api/apitest"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+	"github.com/tidewater-clearing/tidewater/receipt"
+)
+
+var (
+	payersAccount, payeesAccount = instruction.Account{Member: 1, ID: "0"}, instruction.Account{Member: 2, ID: "7"}
+	emptyAccount                 = instruction.Account{Member: 1, ID: "empty"}
+)
+
+func delivery(ref string, from, to instruction.Account, quantity uint64) instruction.Instruction {
+	return instruction.Instruction{Kind: instruction.FOP, Ref: ref, From: from, To: to, ISIN: apitest.Bond, Quantity: quantity}
+}
+
+// drawOrders returns what a desk sends in a morning. Each delivery has its own power of two, so a sum says which have settled.
+func drawOrders(draw *rand.Rand, due time.Time) (orders []instruction.Instruction) {
+	var dated []string
+	for number := 0; len(orders) < 16; {
+		ref, quantity := fmt.Sprint("R-", len(orders)), uint64(1)<<number
+		switch choice := draw.IntN(8); {
+		case choice >= 4 && len(dated) > 0:
+			kind := []instruction.Kind{instruction.Hold, instruction.Hold, instruction.Release, instruction.Cancel}[choice-4]
+			orders = append(orders, instruction.Instruction{Kind: kind, Ref: ref, By: 1, Target: dated[draw.IntN(len(dated))]})
+			continue
+		case number == 8:
+			orders = append(orders, instruction.Instruction{Kind: instruction.Void, Ref: ref, By: 1})
+			continue
+		case choice == 0: // It is refused, and sent anew from another account.
+			orders = append(orders, delivery(ref, emptyAccount, payeesAccount, quantity), delivery(ref+"-again", payersAccount, payeesAccount, quantity))
+		case choice == 1: // The void overtakes it.
+			orders = append(orders, instruction.Instruction{Kind: instruction.Void, Ref: ref, By: 1}, delivery(ref, payersAccount, payeesAccount, quantity))
+		default:
+			trade := delivery(ref, payersAccount, payeesAccount, quantity)
+			trade.Schedule = instruction.Schedule{Due: due.UnixMilli(), Wait: true}
+			orders, dated = append(orders, trade), append(dated, ref)
+		}
+		number++
+	}
+	return orders
+}
+
+func (p *past) sendInOrder(after time.Duration, orders ...instruction.Instruction) {
+	for _, in := range orders {
+		p.send(in)
+		p.stepAt(after, 2)
+	}
+	p.stepAt(after, 4)
+}
+
+func (p *past) claims(from uint64) (claims []receipt.Claim) {
+	request := client.FeedRequest{From: receipt.Cursor{Height: from}, OfThisChain: true}
+	must.Do(p.client.Feed(p.past(), p.signer(1), request, func(page *receipt.FeedPage) error {
+		for _, r := range page.Outcomes {
+			claims = append(claims, receipt.Claim{Instruction: r.Instruction, Outcome: r.Outcome, Progress: r.Progress, Height: r.Height, Time: r.Time})
+		}
+		return nil
+	}))
+	return claims
+}
+
+// forkAfter returns a chain that has had all the orders, and one that was restarted after the first few. The losses have the
+// receipts of the others.
+func forkAfter(t *testing.T, orders []instruction.Instruction, common int) (lost, kept *past, _ *Losses) {
+	lost, kept = newPast(t), newPast(t)
+	for _, p := range []*past{lost, kept} {
+		p.sendInOrder(time.Hour, append([]instruction.Instruction{{Kind: instruction.Open, Ref: "OPEN", From: emptyAccount, To: emptyAccount}}, orders[:common]...)...)
+	}
+	kept.connect()
+	kept.restart()
+	losses := kept.losses()
+	lost.stepAt(time.Hour, 16)
+	lost.sendInOrder(90*time.Minute, orders[common:]...)
+	lost.connect()
+	for _, claim := range lost.claims(losses.restarts[0].Base + 1) {
+		must.Do(losses.AddReceipt(claim, losses.restarts[0]))
+	}
+	return lost, kept, losses
+}
+
+func TestADeskThatRenewsAndSendsAllAgainEndsWithTheBooksThatItWouldHaveHad(t *testing.T) {
+	for seed := range uint64(12) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			draw := rand.New(rand.NewPCG(seed, 1488))
+			orders := drawOrders(draw, time.Now().UTC().Truncate(day).Add(-29*day))
+			common := draw.IntN(len(orders))
+			lost, kept, losses := forkAfter(t, orders, common)
+			found := must.Get(losses.Find(kept.past(), kept.client, kept.signer(1)))
+			for i := range found.Renewal.Lines {
+				if line := &found.Renewal.Lines[i]; line.Ref == "" {
+					line.Ref = fmt.Sprint("NEW-", i)
+				}
+			}
+			var file bytes.Buffer
+			must.Do(found.Renewal.WriteCSV(&file))
+			for _, line := range must.Get(bulk.Read(&file, []instruction.Signer{kept.signer(1)}, drafts.Calendars{})) {
+				kept.sendInOrder(4*time.Hour, line.Instruction)
+			}
+			again := slices.Clone(orders[common:])
+			for i := range again {
+				again[i].Schedule.Hold = again[i].Kind == instruction.FOP && slices.Contains(found.Renewal.Cautions, Caution{1, again[i].Ref, adviceHeld})
+			}
+			cover := delivery("COVER", payersAccount, emptyAccount, 256)
+			lost.sendInOrder(4*time.Hour, cover)
+			kept.sendInOrder(4*time.Hour, append([]instruction.Instruction{cover}, again...)...)
+			lost.stepAt(2*day, 8)
+			kept.stepAt(2*day, 8)
+			for member := range uint64(3) {
+				if wrong := differences(kept.booksOf(member), lost.booksOf(member)); len(wrong) > 0 {
+					t.Errorf("after %+v, member %d's books differ: %v", found.Renewal, member, wrong)
+				}
+			}
+		})
+	}
+}
+
+func TestAHoldIsLostThoughAnEarlierOneLikeItWasKept(t *testing.T) {
+	trade := delivery("T", payersAccount, payeesAccount, 1)
+	trade.Schedule = instruction.Schedule{Due: time.Now().UTC().Truncate(day).UnixMilli(), Wait: true}
+	request := func(kind instruction.Kind, ref string) instruction.Instruction {
+		return instruction.Instruction{Kind: kind, Ref: ref, By: 1, Target: "T"}
+	}
+	_, kept, losses := forkAfter(t, []instruction.Instruction{trade, request(instruction.Hold, "~0.a"), request(instruction.Release, "R"), request(instruction.Hold, "~0.b")}, 3)
+	losses.common = 0
+	found := must.Get(losses.Find(kept.past(), kept.client, kept.signer(1)))
+	if len(found.Lost) != 2 || !found.Lost[0].IsStop || !slices.Equal(found.Renewal.Lines, []RenewalLine{{Kind: "HOLD", Target: "T"}}) {
+		t.Errorf("it finds %+v", found)
+	}
+}
+
+func TestADeskIsToldOfACancelledTradeThatHasSettledSince(t *testing.T) {
+	trade := delivery("T", payersAccount, payeesAccount, 1)
+	trade.Schedule = instruction.Schedule{Due: time.Now().UTC().Truncate(day).Add(-29 * day).UnixMilli(), Wait: true}
+	_, kept, losses := forkAfter(t, []instruction.Instruction{trade, {Kind: instruction.Cancel, Ref: "C", By: 1, Target: "T"}}, 1)
+	kept.stepAt(2*day, 8)
+	renewal := must.Get(losses.Find(kept.past(), kept.client, kept.signer(1))).Renewal
+	if len(renewal.Lines) > 0 || !slices.Equal(renewal.Cautions, []Caution{{1, "T", adviceSettled}}) {
+		t.Errorf("it finds %+v", renewal)
+	}
+}
+
+func TestAPartIsLostThoughAnEqualOneWasKept(t *testing.T) {
+	trade := delivery("T", emptyAccount, payeesAccount, 100)
+	trade.Schedule = instruction.Schedule{Wait: true, Partial: true}
+	lost, kept, _ := forkAfter(t, []instruction.Instruction{trade, delivery("S-1", payersAccount, emptyAccount, 10), delivery("S-2", payersAccount, emptyAccount, 10)}, 2)
+	rows := slices.Collect(strings.Lines(lost.exportText()))
+	for _, export := range []string{rows[0] + rows[len(rows)-1], rows[0] + strings.Join(slices.DeleteFunc(slices.Clone(rows[1:]), func(row string) bool { return strings.Contains(row, "S-") }), "")} {
+		losses := kept.losses()
+		losses.restarts[0].Common, losses.common = 0, 0 // As after a backup that is older than the headers which validators keep.
+		must.Do(losses.AddExport(strings.NewReader(export), false))
+		kept.expectLost(losses, "T")
+	}
+}
+
+func TestHeightsThatAnEarlierRestartUndidAreNotSaidToStand(t *testing.T) {
+	kept := restartedWith(t, "kept")
+	for name, each := range map[string]struct {
+		oldest time.Duration
+		want   uint64
+	}{"before both": {time.Hour, 4}, "between them": {150 * time.Minute, 10}} {
+		losses := kept.losses()
+		losses.restarts[0].Common, losses.common = 4, 10
+		losses.restarts = append(losses.restarts, receipt.Restart{Common: 10, Time: milliseconds(kept.began.Add(3 * time.Hour))})
+		losses.AddKept(receipt.Claim{Time: milliseconds(kept.began.Add(each.oldest))})
+		if found := must.Get(losses.Find(kept.past(), kept.client, kept.signer(1))); found.Common != each.want || found.Since != kept.Genesis.Calendar().DateAt(kept.began.UnixMilli()) {
+			t.Errorf("with a record from %s it finds %+v", name, found)
+		}
+	}
+}

@@ -1,0 +1,17 @@
+# Bug 1488: sending files again after a restart paid twice
+
+**Found by** an independent model-run test of recovery.
+
+**How it showed.** A payment was refused, and sent anew under another ref. A restart undid both. The desk sent its files again, as the manual said, and both settled.
+
+**Cause.** A restart frees the ref of a refusal or a void, and reopens a trade that was cancelled or held. `restart lost` and the manual treated those like lost settlements.
+
+**Fix.** `restart lost` lists them apart, works out how each instruction last stood, and writes a file that stops it again. A ref that is free gets a void. A trade that is open gets a hold or a cancellation, and both if it had ended, since a matched trade may settle until its other side agrees. An earlier release gets a void, or its file would lift the later hold. The manual sends that file first. Besides, `submit` sends a void in place of a line whose refusal in `--receipts` was given up.
+
+To hold that line back unsent would have been simpler, but wrong: the kept chain may have settled it, and "refused" would then have it paid anew. The void's answer shows which.
+
+The report names what no line can do: a part that had settled before its trade was cancelled, and a held trade that the kept chain lacks, which must be sent with `hold`.
+
+**Cost.** On a network that has been restarted, `submit` reads its `--receipts` once before it sends.
+
+**Tests.** `TestADeskThatRenewsAndSendsAllAgainEndsWithTheBooksThatItWouldHaveHad`, `TestADeskIsToldOfACancelledTradeThatHasSettledSince`, and `TestAfterARestartWhatWasRefusedOrCancelledStaysSo` on real processes.
