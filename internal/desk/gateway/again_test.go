@@ -232,8 +232,7 @@ func TestAReplayWritesWhatWasMissedAndGivesEachConfirmationItsOldNumber(t *testi
 	o.send("c", o.sale("T", "500.00", "3"))
 	o.send("d", o.request(hold, "T", withID("H")...))
 	o.sendAndSettle("e", o.request(hold, "T", "true<", "false<"))
-	const before = 2 // The outbox is empty, so the last number that is left is the receipt's.
-	o.received = o.received[:before]
+	before := len(o.received) // The outbox is empty, so the last number that is left is that of the last status's receipt.
 	o.settleAt(midnight, o.purchase("P", 500))
 	must.Do(os.RemoveAll(o.root + "/state"))
 	o.replayFrom = must.Get(instruction.ParseDate("2026-12-31"))

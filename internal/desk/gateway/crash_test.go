@@ -66,7 +66,7 @@ func (o *office) playDay() {
 		}
 	}
 	read, proofs := must.Get(o.fs.List(o.root+"/read")), must.Get(o.fs.List(o.root+"/receipts"))
-	if len(o.terms) != 7 || len(read) != 9 || len(proofs) != 7 {
+	if len(o.terms) != 7 || len(read) != 9 || len(proofs) != 7+7 { // Seven are of statuses.
 		o.Fatalf("%d instructions were sent, and it has kept %v and %v", len(o.terms), read, proofs)
 	}
 }
