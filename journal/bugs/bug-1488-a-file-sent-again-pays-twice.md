@@ -14,4 +14,4 @@ The report names what no line can do: a part that had settled before its trade w
 
 **Cost.** On a network that has been restarted, `submit` reads its `--receipts` once before it sends.
 
-**Tests.** `TestADeskThatRenewsAndSendsAllAgainEndsWithTheBooksThatItWouldHaveHad`, `TestADeskIsToldOfACancelledTradeThatHasSettledSince`, and `TestAfterARestartWhatWasRefusedOrCancelledStaysSo` on real processes.
+**Tests.** `TestADeskThatRenewsAndSendsAllAgainEndsWithTheBooksThatItWouldHaveHad`, `TestAReleaseThatIsSentAgainLiftsNoLaterHold`, `TestADeskIsToldOfACancelledTradeThatHasSettledSince`, and `TestAfterARestartWhatWasRefusedOrCancelledStaysSo` on real processes.

@@ -143,6 +143,20 @@ func TestAHoldIsLostThoughAnEarlierOneLikeItWasKept(t *testing.T) {
 	}
 }
 
+func TestAReleaseThatIsSentAgainLiftsNoLaterHold(t *testing.T) {
+	trade := delivery("T", payersAccount, payeesAccount, 1)
+	trade.Schedule = instruction.Schedule{Due: time.Now().UTC().Truncate(day).UnixMilli(), Wait: true}
+	orders := []instruction.Instruction{trade}
+	for i, kind := range []instruction.Kind{instruction.Hold, instruction.Release, instruction.Hold} {
+		orders = append(orders, instruction.Instruction{Kind: kind, Ref: fmt.Sprint("R-", i), By: 1, Target: "T"})
+	}
+	_, kept, losses := forkAfter(t, orders, 1)
+	lines := must.Get(losses.Find(kept.past(), kept.client, kept.signer(1))).Renewal.Lines
+	if !slices.Equal(lines, []RenewalLine{{Kind: "HOLD", Ref: "R-2", Target: "T"}, {Kind: "VOID", Ref: "R-1"}}) {
+		t.Errorf("the renewal is %+v", lines)
+	}
+}
+
 func TestADeskIsToldOfACancelledTradeThatHasSettledSince(t *testing.T) {
 	trade := delivery("T", payersAccount, payeesAccount, 1)
 	trade.Schedule = instruction.Schedule{Due: time.Now().UTC().Truncate(day).Add(-29 * day).UnixMilli(), Wait: true}
