@@ -125,7 +125,7 @@ func newRenewer(member uint64, records []*Loss) *renewer {
 		return l.claim == nil || !isOwn(&l.claim.Instruction, member) || l.claim.Outcome == instruction.RefUsed
 	})
 	slices.SortStableFunc(records, func(a, b *Loss) int {
-		return cmp.Or(cmp.Compare(a.claim.Time, b.claim.Time), cmp.Compare(rank(a.claim), rank(b.claim)))
+		return cmp.Or(cmp.Compare(a.claim.Time, b.claim.Time), cmp.Compare(a.Height, b.Height), cmp.Compare(rank(a.claim), rank(b.claim)))
 	})
 	for _, each := range records {
 		r.add(each.claim, !each.isKept)

@@ -93,7 +93,7 @@ func forkAfter(t *testing.T, orders []instruction.Instruction, common int) (lost
 }
 
 func TestADeskThatRenewsAndSendsAllAgainEndsWithTheBooksThatItWouldHaveHad(t *testing.T) {
-	for seed := range uint64(12) {
+	for _, seed := range []uint64{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 175, 185, 299} { // In the last three, a hold is released again.
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			draw := rand.New(rand.NewPCG(seed, 1488))
