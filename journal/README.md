@@ -1024,22 +1024,40 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1479](bugs/bug-1479-account-name-as-a-formula.md) | two commands wrote another member's account name as a formula | mended |
 | [1480](bugs/bug-1480-repayment-has-no-supply-row.md) | a repayment left the issuer's statement with the bonds outstanding | mended |
 | [1485](bugs/bug-1485-a-revoked-key-signs-a-restart.md) | a suspended operator's revoked key signed a restart that took over a healthy chain | **open** |
+| [1486](bugs/bug-1486-a-restore-stops-below-the-reported-height.md) | a restore lost receipts that the bucket was reported to have | mended |
+| [1487](bugs/bug-1487-a-restored-bucket-lacks-signatures.md) | a restored bucket lacked desks' signatures | mended |
+| [1488](bugs/bug-1488-a-file-sent-again-pays-twice.md) | sending files again after a restart paid twice | mended |
+| [1489](bugs/bug-1489-restart-lost-says-0-lost.md) | `restart lost` said "0 lost" of an undone cancellation, and of an undone part | mended |
 | [1490](bugs/bug-1490-the-console-verifies-a-given-up-receipt.md) | the console called a given-up receipt verified when its node didn't answer | mended |
 | [1491](bugs/bug-1491-an-undone-receipt-below-the-list.md) | `verify` passed an undone receipt from below the heights that a restart lists | **open** |
 | [1492](bugs/bug-1492-a-kept-transfer-is-called-given-up.md) | `verify` called a transfer that stands given up, and `export --stale` a true cursor | mended |
 | [1493](bugs/bug-1493-ledger-nodes-exit-after-a-restart.md) | after a restart that gave up a handover, ledger nodes exited at every start | mended |
 | [1494](bugs/bug-1494-a-restart-cannot-use-new-keys.md) | no restart could use validators that had replaced their keys since the backup | mended |
 | [1495](bugs/bug-1495-a-restart-past-a-change-of-operators.md) | a restart that gave up a change of operators spread to no peer, and spoiled the bucket | mended |
+| [1496](bugs/bug-1496-stopped-trades-settle-as-a-restart-begins.md) | after a restart, cancelled, held and frozen trades settle before anyone can act | **open** |
+| [1497](bugs/bug-1497-a-given-up-cursor-gets-progress.md) | `serve` told a caller with a given-up cursor that it had everything | mended |
+| [1499](bugs/bug-1499-no-sound-checkpoint-after-a-restart.md) | after a restart the bucket could lack a sound checkpoint | mended |
 | [1500](bugs/bug-1500-page-tokens-told-of-accounts.md) | an issuer read each account's holding, by making up page tokens | mended |
 | [1501](bugs/bug-1501-a-star-fitted-every-alias.md) | with aliases, a user of the accounts `A*` read and moved every client's | mended |
 | [1502](bugs/bug-1502-holders-were-read-without-the-notice.md) | after an assignment in version 3, holders were read without the notice | mended |
 | [1503](bugs/bug-1503-a-repeat-with-another-key-first.md) | a repeat with its keys in another order lifted a later suspension | mended |
 | [1504](bugs/bug-1504-register-wipes-a-bonds-terms.md) | the step for a bond's unit wiped its minimum, multiple and maturity | mended |
+| [1512](bugs/bug-1512-build-commands-failed-with-after.md) | the `build` commands always failed with `--after` | mended |
+| [1514](bugs/bug-1514-faults-in-the-specification.md) | the specification was wrong in two places, and unclear in five | mended |
 | [1540](bugs/bug-1540-a-release-lifted-a-revocations-hold.md) | an earlier release lifted the hold of a later revocation | mended |
 | [1541](bugs/bug-1541-a-release-undid-a-settled-hold.md) | in a night, an earlier release undid a hold that had settled | mended |
+| [1542](bugs/bug-1542-steady-arrivals-let-a-release-lift-a-later-hold.md) | under steady arrivals a release lifts a later hold | mended |
+| [1543](bugs/bug-1543-steady-arrivals-keep-a-hold-in-the-inbox.md) | steady arrivals keep a hold in the inbox | mended |
+| [1544](bugs/bug-1544-a-hold-is-dropped-if-its-first-read-fails.md) | the gateway drops a hold if its first read fails | mended |
+| [1545](bugs/bug-1545-holdings-are-stated-in-a-bonds-old-unit.md) | the gateway states holdings in a bond's old unit | mended |
+| [1546](bugs/bug-1546-a-killed-gateway-rejects-a-timely-link.md) | a killed gateway rejects a link that came in time | mended |
+| [1551](bugs/bug-1551-a-check-passes-a-bucket-that-cannot-be-restored.md) | `bucket check` passed a bucket that could not be restored | mended |
+| [1552](bugs/bug-1552-restart-lost-forgets-an-earlier-restart.md) | after two restarts, `restart lost` vouched for heights that the first had undone | mended |
 | [1553](bugs/bug-1553-a-restart-bars-the-build-that-all-run.md) | a restart from a backup barred the build that every relay ran, and approved a withdrawn one again | mended |
 | [1554](bugs/bug-1554-old-halt-files-count-as-present.md) | `restart draft` counted the halt files of an earlier restart as survivors | mended |
+| [1559](bugs/bug-1559-genesis-gave-a-supervisor-an-account.md) | `genesis` founded a network that no relay could start, if a supervisor had an account | mended |
 | [1610](bugs/bug-1610-a-transfer-did-not-wait-for-a-held-lock.md) | in a backlog, a transfer was refused for lack of the bonds that a held lock was to deliver | mended |
+| [1650](bugs/bug-1650-a-restored-archive-has-part-of-a-volume.md) | a restored archive could not serve the blocks of its last volume | mended |
 
 | What no design can mend | |
 |---|---|

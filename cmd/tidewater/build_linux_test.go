@@ -57,7 +57,8 @@ func TestABadBuildIsStoppedAtTheCanariesAndAGoodOneGoesEverywhere(t *testing.T) 
 	r.fail(bad, "build check --home "+r.home(0), "don't install this yet")
 
 	r.fail(old, r.amend("canaries "+numbers(r.others)), "canaries must hold under 30%")
-	r.stop(r.canaries[0]) // Bug 1216.
+	r.succeed(old, "build canaries --after 0 --key members/1.key --draft after.draft "+numbers(r.canaries)) // Bug 1512.
+	r.stop(r.canaries[0])                                                                                   // Bug 1216.
 	if output := r.succeed(old, r.amend("canaries --draft unsent.draft "+numbers(r.canaries))); !strings.Contains(output, fmt.Sprint(r.canaries[:1], " have not said")) {
 		t.Errorf("with a relay away, the first list says:\n%s", output)
 	}

@@ -69,6 +69,9 @@ func (onTopOf Upgrade) isMetBy(terms epoch.Terms) bool {
 
 // ProposeAfter returns the amendment that a request makes after the one with a serial. It may have been made already.
 func ProposeAfter(ctx context.Context, c *client.Client, request Request, after uint64) (*Proposal, error) {
+	if _, err := request.read(ctx, c); err != nil { // That may be one node's word, but also gathers what else the request needs.
+		return nil, err
+	}
 	now, err := ReadPresent(ctx, c)
 	if err != nil {
 		return nil, err

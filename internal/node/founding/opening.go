@@ -3,6 +3,7 @@ package founding
 import (
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -23,14 +24,22 @@ func (o Opening) Encode(out io.Writer, file *genesis.File) (genesis.Hash, error)
 	for _, member := range file.Members {
 		members[member.ID] = true
 	}
+	checkHolder := func(list string, member uint64) error {
+		if !members[member] {
+			return fmt.Errorf("%s: member: %d is not among the members", list, member)
+		} else if slices.Contains(file.Roles.Supervisors, member) {
+			return fmt.Errorf("%s: member: %d is a supervisor, and can have no account", list, member)
+		}
+		return nil
+	}
 	for _, account := range o.Accounts {
-		if !members[account.Member] {
-			return genesis.Hash{}, fmt.Errorf("accounts: member: %d is not among the members", account.Member)
+		if err := checkHolder("accounts", account.Member); err != nil {
+			return genesis.Hash{}, err
 		}
 	}
 	for _, holding := range o.Holdings {
-		if !members[holding.Account.Member] {
-			return genesis.Hash{}, fmt.Errorf("holdings: member: %d is not among the members", holding.Account.Member)
+		if err := checkHolder("holdings", holding.Account.Member); err != nil {
+			return genesis.Hash{}, err
 		}
 	}
 	needs := make(chan ledger.Limits, 1)
