@@ -28,6 +28,16 @@ func ExecutionCost(body []byte) int {
 	return rareCost
 }
 
+// MayLackRoom reports whether a body is of a kind that the ledger may refuse for lack of room to await its turn. It reads only
+// the first byte.
+func MayLackRoom(body []byte) bool {
+	kind := kindIn(body[0])
+	if int(kind) >= len(effects) || effects[kind] == nil {
+		return false
+	}
+	return effects[kind] != nothing && kind != Hold
+}
+
 // SealWeight is how many bytes each byte of a seal counts for. Checking a signature takes about as long as all the work
 // for three plain transfers.
 const SealWeight = 5

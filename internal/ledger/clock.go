@@ -86,13 +86,15 @@ type Clock struct {
 	Time, Lag uint64
 	// Behind says that the block has left the clock work to do.
 	Behind bool
+	// Heaviest is, while it is behind, the member that has the most instructions open or waiting.
+	Heaviest Burden
 }
 
 // Clock returns where the settlement clock stands.
 func (m *Membership) Clock() Clock { return m.clock }
 
 func (at *layer) describeClock() Clock {
-	return Clock{uint64(at.Clock), uint64(max(at.Time-at.Clock, 0)), at.isBehind()}
+	return Clock{uint64(at.Clock), uint64(max(at.Time-at.Clock, 0)), at.isBehind(), at.heaviest()}
 }
 
 // beginBlock is what a block does before its instructions.

@@ -164,8 +164,8 @@ func (l *Ledger) Commit() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.final++
-	l.layers[l.final].tradeLog = trades.UndoLog{}
 	l.publishMembership(l.layers[l.final])
+	l.layers[l.final].tradeLog = trades.UndoLog{}
 	l.listed.expire(l.layers[l.final].instant())
 	l.trim()
 }

@@ -26,6 +26,7 @@ type Membership struct {
 	openTerms  func(RefKey) []byte
 	amendments *amendments.Pending
 	clock      Clock
+	backlog    Backlog
 	height     uint64
 	time       int64
 	scheme     *chain.Scheme
@@ -36,9 +37,13 @@ type Membership struct {
 func (l *Ledger) Membership() *Membership { return l.membership.Load() }
 
 func (l *Ledger) publishMembership(final *layer) {
+	var before Backlog
+	if last := l.membership.Load(); last != nil {
+		before = last.backlog
+	}
 	l.membership.Store(&Membership{
 		members: final.Members, assets: final.Assets, terms: final.Terms, holidays: final.Holidays, addedAt: final.HolidayHeights, cutOffs: final.CutOffs, users: final.users, openTerms: new(final.registry).OpenTerms,
-		amendments: final.amendments, clock: final.describeClock(), height: final.Height, time: final.Time, scheme: &l.Scheme,
+		amendments: final.amendments, clock: final.describeClock(), backlog: l.describeBacklog(final, before), height: final.Height, time: final.Time, scheme: &l.Scheme,
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/internal/ledger"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/mempool"
 	"github.com/tidewater-clearing/tidewater/internal/link"
 	"github.com/tidewater-clearing/tidewater/internal/p2p/health"
@@ -40,7 +41,8 @@ func newTestFollower(t *testing.T) *testFollower {
 	network := chaintest.New(t, []uint64{1, 1, 1, 1})
 	config := Config{Log: slog.New(slog.DiscardHandler), Jobs: idle{}, History: network.History}
 	f := &testFollower{Node: &Node{config: config, final: network.Origin, membership: membership{relay: true}}, Network: network, now: time.UnixMilli(int64(network.Genesis.Time))}
-	f.pool = mempool.New(mempool.Config{Network: network.Network, Health: new(health.View), Jobs: idle{}, Store: emptyStore{}, CatchingUp: func(time.Time) bool { return true }, TrueTime: time.Time.UTC}, f.now)
+	f.pool = mempool.New(mempool.Config{Network: network.Network, Health: new(health.View), Jobs: idle{}, Store: emptyStore{}, CatchingUp: func(time.Time) bool { return true }, TrueTime: time.Time.UTC,
+		Backlog: func() ledger.Backlog { return ledger.Backlog{} }}, f.now)
 	f.executions = map[chain.Hash]*execution{network.Origin.Hash(): {block: network.Origin.Block, results: resultsOf(network.Origin.Block)}}
 	f.pings.runner = config.Jobs
 	f.holding, f.config.WrapHost = chain.Held, func(host Host) Host { return testHost{host, f} }

@@ -106,8 +106,9 @@ type Config struct {
 	Transport peer.Links
 	Jobs      job.Runner
 	Listener  Listener
-	// Congested is as in mempool.Config.
-	Congested func() stake.Set
+	// Congested and SpareMemory are as in mempool.Config.
+	Congested   func() stake.Set
+	SpareMemory func() int
 	// Beside and WhileLoading are as in replica.Config.
 	Beside, WhileLoading func(work func())
 	Log                  *slog.Logger
@@ -277,6 +278,8 @@ func (n *Node) start(now time.Time) {
 		Answered: n.replica.IsDoneWith, Forged: n.foundFalse, Roster: newBatchers(n),
 		CatchingUp:  func(now time.Time) bool { return n.catchUp.Progressing(now) },
 		MayDispatch: n.replica.MayDispatch,
+		Backlog:     func() ledger.Backlog { return n.replica.Membership().Backlog() },
+		SpareMemory: c.SpareMemory,
 		TrueTime:    n.TrueTime,
 		Congested:   c.Congested,
 		Changed:     func(time.Time) { n.starved, n.news = false, true },

@@ -50,6 +50,7 @@ func RunLedgerNode(ctx context.Context, options Options) error {
 func (o *Options) prepareHeap() {
 	if o.OwnsProcess {
 		hugepages.BackHeap()
+		ownBudget().enforce()
 	}
 }
 

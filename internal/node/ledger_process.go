@@ -38,6 +38,9 @@ func (l *ledgerProcess) settings(listener ledgernode.Listener) ledgernode.Config
 	settings := ledgerSettings(l.Home, l.history, l.older.id())
 	settings.Files, settings.Data, settings.Log, settings.Versions, settings.Mistakes = l.FS, l.data, l.log, l.Versions, l.Mistakes
 	settings.WhileLoading, settings.Jobs, settings.Listener = l.whileLoading, &l.loop.lanes, listener
+	if l.OwnsProcess {
+		settings.SpareMemory = ownBudget().spare
+	}
 	return settings
 }
 
@@ -71,6 +74,9 @@ func (l *ledgerProcess) assemble(backend api.Backend, versionOf func(stake.Index
 // validator knows that it has no ledger node to rely on. After a fork it runs for as long as the link lasts, to show observers the proof.
 func (l *ledgerProcess) follow(ctx context.Context, source func(context.Context) error, parts ...func(context.Context) error) error {
 	defer func() { l.log.Info("stopped", "final", l.node.Status().Final.Height) }()
+	if status := l.node.Status(); l.OwnsProcess && (status.Relay || status.Observer) {
+		ownBudget().warnIfShort(l.log, int(status.Electorate.Parameters.MaxBlockBytes))
+	}
 	l.loop.start(l.node, func() (bool, error) { return l.node.Status().Alarm != "", l.node.Err() })
 	untilAlarm := func(ctx context.Context) error {
 		sound, stop := context.WithCancel(ctx)

@@ -65,6 +65,7 @@ type fate struct {
 	endedAt                           time.Duration
 	takenBy, replicatedBy, answeredBy *machine
 	height                            uint64
+	outcome                           instruction.Outcome
 	// oneSideEnded says that a matched row waits only for its other side's receipt.
 	oneSideEnded bool
 }
@@ -232,7 +233,7 @@ func (r *rows) answer(sending workload.Sending, ending *receipt.Ending) {
 	}
 	r.longest = max(r.longest, r.clock()-due)
 	if ending != nil {
-		f.height = ending.Height
+		f.height, f.outcome = ending.Height, ending.Outcome
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/rule"
 )
 
 // MaxPosition is the most of one asset that one account can hold.
@@ -28,7 +29,7 @@ type Limits struct {
 	// could refill it all day, and keep the clock behind. But see ImmediateParts.
 	SpareOpen, Borrowed int
 	// Aside is how many of a member's instructions may await their turn without taking any other room, and AllAside how
-	// many of the network's.
+	// many of the network's. Read them with RoomAside.
 	Aside, AllAside int
 	// Unagreed is how many open trades one member may have that name one other, which has not signed for them. That
 	// other finds them all in its lists.
@@ -61,7 +62,7 @@ var StandardLimits = Limits{
 	Members: 1 << 16, Assets: UnknownAsset, AssetsMade: mostAssetsMade, SpareAssets: UnknownAsset - allAssetsMade,
 	Accounts: genesis.MostAccounts, Positions: genesis.MostPositions, Unsolicited: genesis.MostPositions / 2,
 	KeyVersions: instruction.FirstUser, Open: genesis.DefaultMaxOpen, Unagreed: genesis.DefaultMaxOpen / UnagreedParts,
-	Aside: 1 << 17, AllAside: 1 << 20, Payouts: 4096, Work: 4096, Window: 1 << 15, Owed: 1 << 47, Budget: standardBudget,
+	Aside: 1 << 20, AllAside: 1 << 22, Payouts: 4096, Work: 4096, Window: 1 << 15, Owed: 1 << 47, Budget: standardBudget,
 }
 
 // The founding members have equal shares of these, unless the genesis file sets their quotas. A fixed share, unlike a
@@ -95,6 +96,14 @@ func LimitsOf(file *genesis.File) Limits {
 		limits.SpareOpen, limits.Borrowed = spareOpen, mostBorrowed
 	}
 	return limits
+}
+
+// RoomAside returns Aside and AllAside as they are in a protocol version.
+func (l *Limits) RoomAside(version uint32) (own, all int) {
+	if rule.AWindowHasRoomToWait.HoldsIn(version) {
+		return l.Aside, l.AllAside
+	}
+	return min(l.Aside, 1<<17), min(l.AllAside, 1<<20)
 }
 
 // MayMakeAsset reports whether a member that has made some of the network's assets may make one more.

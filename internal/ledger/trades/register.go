@@ -117,6 +117,12 @@ func (r *Register) shareOf(member uint32) share {
 	return share{}
 }
 
+// OpenAndAside counts a member's open instructions, and apart from them those that await their turn in room of their own.
+func (r *Register) OpenAndAside(member uint32) (open, aside int) {
+	s := r.shareOf(member)
+	return s.open + s.borrowed, s.aside
+}
+
 func (r *Register) ownShare(member uint32) *share {
 	for len(r.shares) <= int(member) {
 		r.shares = append(r.shares, share{})

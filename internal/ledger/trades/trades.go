@@ -60,6 +60,8 @@ type UndoLog struct {
 	replacements []replacement
 	// passed are the keys that the block's searches for a match took out of the queue: see firstLiveAmong.
 	passed []matchKey
+	// deferred is by member index, and may be shorter than the members: see Deferred.
+	deferred []int
 }
 
 // Begin starts a block, which changes its own fork of the register, and the queues.

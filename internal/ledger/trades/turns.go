@@ -212,7 +212,8 @@ func (x *Run) request(p *state.Prepared, body []byte, lot state.Lot) instruction
 }
 
 func (x *Run) hasRoomAside(t *trade) bool {
-	return x.Protocol >= 3 && x.register.shareOf(t.sides[0].Sender).aside < x.Limits.Aside && x.register.aside < x.Limits.AllAside
+	own, all := x.Limits.RoomAside(x.Protocol)
+	return x.Protocol >= 3 && x.register.shareOf(t.sides[0].Sender).aside < own && x.register.aside < all
 }
 
 // enterLater has a new trade await its turn. Without room it is refused, since to go ahead could cost another trade its cover.
@@ -236,7 +237,23 @@ func (x *Run) awaitTurn(p *state.Prepared, t *trade, lot state.Lot) instruction.
 	}
 	x.number(t, x.Calendar.DateAt(max(t.due, x.Now)))
 	x.report(nil, t, t.step, instruction.Progress{})
+	x.log.noteDeferred(t.sides[0].Sender)
 	return state.Reported
+}
+
+func (u *UndoLog) noteDeferred(member uint32) {
+	for len(u.deferred) <= int(member) {
+		u.deferred = append(u.deferred, 0)
+	}
+	u.deferred[member]++
+}
+
+// Deferred counts a member's instructions that the block has made await their turn.
+func (u *UndoLog) Deferred(member uint32) int {
+	if int(member) < len(u.deferred) {
+		return u.deferred[member]
+	}
+	return 0
 }
 
 // takeTurn carries out an instruction that has waited. It reports false if it has only ended a side that was in the way.

@@ -3,12 +3,15 @@ package api
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
+	"strings"
 	"sync"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tidewater-clearing/tidewater/internal/ledger"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 )
@@ -241,11 +244,23 @@ func (s *Server) GetNetwork(context.Context, *v1.GetNetworkRequest) (*v1.GetNetw
 		return response, nil
 	}
 	response.SettlementClock = s.SettlementClock()
+	if s.backend.Ledger != nil {
+		response.Reason = strings.Trim(response.Reason+"; "+whoHoldsBack(s.backend.Ledger.SettlementClock()), "; ")
+	}
 	response.Final = describe(v1.Stage_STAGE_FINAL, &s.final().Header)
 	if header, found := s.reports.highestAttested(); found && header.Height > response.Final.Height {
 		response.Attested = describe(v1.Stage_STAGE_ATTESTED, &header)
 	}
 	return response, nil
+}
+
+// whoHoldsBack names the member that gives a late clock the most to do.
+func whoHoldsBack(clock ledger.Clock) string {
+	const late = 10_000
+	if clock.Lag > late && clock.Heaviest.Count > 0 {
+		return fmt.Sprintf("the settlement clock is behind, and member %d has the most instructions open or waiting", clock.Heaviest.Member)
+	}
+	return ""
 }
 
 // SettlementClock describes the clock as of the ledger's last final block. It returns nil on a node without a ledger.

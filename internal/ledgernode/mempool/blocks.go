@@ -209,8 +209,11 @@ func (p *Pool) Final(now time.Time, block *chain.Block) {
 		if c.retired[digest], isKnown = block.Height, isKnown && h != nil && !h.isUnproven; h != nil {
 			p.noteOrdered(h, block.Height, true)
 			p.carriedOut(h, block)
+			p.shelf.setComing(h, false)
+			p.rations.noteSent(h.labels)
 		}
 	}
+	p.followBacklog(block.Height)
 	if !isKnown {
 		c.forgetUpTo(block.Height, block.Time, p.limits)
 	}

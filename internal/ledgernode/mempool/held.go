@@ -29,6 +29,8 @@ type heldBatch struct {
 	// namedAt is the height of the highest block that has named it, ratified or not.
 	namedAt    uint64
 	wasOrdered bool
+	// isComing says that the shelf counts it as on its way into a final block.
+	isComing bool
 	// inspection is the number of the last call of inspect that met it.
 	inspection uint64
 	// copies counts the times that it has come again. forwardedTo are the relays to which this one has passed it on.
@@ -42,6 +44,8 @@ type heldBatch struct {
 type label struct {
 	payer uint64
 	load  int
+	// mayWait counts its instructions that need room to await their turn.
+	mayWait int
 	// dispatch is the key of its dispatch. isAddressed says that that is addressed to its batcher.
 	dispatch    key
 	isAddressed bool
@@ -62,7 +66,7 @@ type ownBatch struct {
 func newHeldBatch(b *Batch, slot Slot, source stake.Index) *heldBatch {
 	h := &heldBatch{Batch: b, slot: slot, source: source, keys: make([]key, len(b.Envelopes)), labels: make([]label, len(b.Envelopes))}
 	for i, e := range b.Envelopes {
-		h.keys[i], h.labels[i] = keyOf(e.Contents), label{e.Sender(), e.Load(), keyOf(e.Dispatch), e.Sending().Relay == uint32(b.Batcher)}
+		h.keys[i], h.labels[i] = keyOf(e.Contents), label{e.Sender(), e.Load(), countMayWait(e.Bodies), keyOf(e.Dispatch), e.Sending().Relay == uint32(b.Batcher)}
 	}
 	return h
 }
@@ -81,6 +85,9 @@ type shelf struct {
 	inOrder []*heldBatch
 	// byEnvelope finds a batch that has an envelope, so that one that a desk gives to two relays is batched once.
 	byEnvelope map[key]*heldBatch
+	// mayWait adds up the labels of the batches that are in no final block yet, and comingLoad their load.
+	mayWait    lines
+	comingLoad int
 }
 
 func newShelf() shelf {
@@ -89,10 +96,25 @@ func newShelf() shelf {
 
 func (s *shelf) add(h *heldBatch) {
 	s.byDigest[h.Digest], s.inOrder = h, append(s.inOrder, h)
+	s.setComing(h, true)
 	for _, k := range h.keys {
 		if s.byEnvelope[k] == nil || h.own != nil {
 			s.byEnvelope[k] = h
 		}
+	}
+}
+
+func (s *shelf) setComing(h *heldBatch, isComing bool) {
+	if h.isComing == isComing {
+		return
+	}
+	sign := -1
+	if h.isComing = isComing; isComing {
+		sign = +1
+	}
+	s.comingLoad += sign * h.Load
+	for _, l := range h.labels {
+		s.mayWait.add(payerOf(l.payer), sign*l.mayWait)
 	}
 }
 
@@ -124,6 +146,7 @@ func (s *shelf) forget(doomed func(*heldBatch) bool) (gone []*heldBatch) {
 	})
 	for _, h := range gone {
 		delete(s.byDigest, h.Digest)
+		s.setComing(h, false)
 		for _, k := range h.keys {
 			if s.byEnvelope[k] == h {
 				delete(s.byEnvelope, k)

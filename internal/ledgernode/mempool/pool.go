@@ -10,7 +10,8 @@
 //	submit, submissions   whether there is room for it, and seeing it into a final block
 //	shares                which members have had more than their weights' worth
 //	ceiling               holding back a member that makes every block slow
-//	speed                 how much all relays together let wait
+//	rations               leaving at the desks what the settlement clock can't carry
+//	speed                 how much all relays together let wait, and how much this one's memory holds
 //	congestion            taking and asking for less while the links are full
 //	timetable, cut        when to make a batch, and which lane it goes in
 //	slot, lanes           a batch's place, and each relay's credit
@@ -36,6 +37,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger"
 	"github.com/tidewater-clearing/tidewater/internal/machine/job"
 	"github.com/tidewater-clearing/tidewater/internal/machine/timer"
 	"github.com/tidewater-clearing/tidewater/internal/p2p/health"
@@ -100,6 +102,10 @@ type Config struct {
 	Answered func(*instruction.Instruction) bool
 	// MayDispatch is false for a key that has been replaced or revoked, or whose member is suspended.
 	MayDispatch func(member, version uint64) bool
+	// Backlog is the final ledger's.
+	Backlog func() ledger.Backlog
+	// SpareMemory, if not nil, returns how many more bytes the process may take.
+	SpareMemory func() int
 	// HasStandby says that Self is a peer: this validator's other ledger node. The two only ask each other for batches.
 	HasStandby bool
 	// CatchingUp reports whether the relay is fetching final blocks in bulk, and making progress.
@@ -164,6 +170,7 @@ type Pool struct {
 	submissions submissions
 	shares      shares
 	ceiling     ceiling
+	rations     rations
 	// batched is what waits in this relay's own batches, and lastBulk what its last cut put in the bulk lane.
 	batched   lines
 	lastBulk  int
@@ -216,6 +223,7 @@ func New(config Config, now time.Time) *Pool {
 	p.Follow(now, config.Network, config.Network.Relays())
 	p.checker = checker{surroundings: s, turns: p.turns, done: p.checked, speed: newSpeedometer(p.limits.unpaid / 2)}
 	p.executing = newSpeedometer(4 * p.limits.unpaid)
+	p.rations.advance(config.Backlog())
 	if config.Final > config.Network.Origin.Height {
 		p.chain.forgetUpTo(config.Final, config.FinalTime, p.limits)
 	}

@@ -80,3 +80,18 @@ func (p *Pool) window() int {
 	speed := max(1/p.secondsPerByte(), p.throughput.perSecond())
 	return max(int(min(windowTime.Seconds()*speed, float64(3*p.limits.block))), p.limits.unpaid/16, MaxSize)
 }
+
+// MemoryPerLoad is how many bytes a ledger node takes for each byte of load, from its arrival until its receipts have gone.
+// journal/memory-under-load.md has the measurements.
+const MemoryPerLoad = 12
+
+// intakeWindow is the window, or what the spare memory holds if that is less. Batches that have left the lanes count too, since
+// they take most of their memory only as they are executed. It bounds what this relay takes from desks, and not what it proposes:
+// what others have taken it must hold anyway, and they would refuse a block that left it out.
+func (p *Pool) intakeWindow() int {
+	if p.SpareMemory == nil {
+		return p.window()
+	}
+	ordered := max(p.shelf.comingLoad-p.lanes.load, 0)
+	return min(p.window(), max(p.SpareMemory()/MemoryPerLoad-ordered, MaxSize))
+}

@@ -24,6 +24,8 @@ type submission struct {
 	// payer is whose line it stands in. load is what it adds to a batch.
 	payer      uint64
 	load, cost int
+	// mayWait is as in a label.
+	mayWait int
 	// batch is the one that is expected to carry it into a block, which may be another relay's.
 	batch *heldBatch
 	// It stays out of the queue until a final block has both of these times: heldUntil if a block has skipped it, and
@@ -92,6 +94,8 @@ type submissions struct {
 	queued lines
 	// queuedForBulk is the part of that load which may go in the bulk lane. The rest takes none of its room.
 	queuedForBulk int
+	// queuedMayWait counts their instructions that need room to await their turn.
+	queuedMayWait lines
 }
 
 // enter returns the submission that has an envelope, which is new unless the same contents are outstanding already. One
@@ -99,7 +103,7 @@ type submissions struct {
 func (all *submissions) enter(e *instruction.Envelope, k key, now time.Time, lateUntil int64) *submission {
 	s := all.byKey[k]
 	if s == nil {
-		s = &submission{Envelope: e, key: k, payer: payerOf(e.Sender()), load: e.Load() + framingLoad, cost: memoryFor(e.Sealed), arrivedAt: now, lateUntil: lateUntil}
+		s = &submission{Envelope: e, key: k, payer: payerOf(e.Sender()), load: e.Load() + framingLoad, cost: memoryFor(e.Sealed), mayWait: countMayWait(e.Bodies), arrivedAt: now, lateUntil: lateUntil}
 		all.byKey[k], all.inOrder = s, append(all.inOrder, s)
 		all.memory.add(s.payer, s.cost)
 		all.instructions += len(e.Bodies)
@@ -135,6 +139,7 @@ func (all *submissions) enqueue(s *submission, isForBulk bool) {
 		}
 		s.isQueued, all.queue = true, append(all.queue, s)
 		all.queued.add(s.payer, s.load)
+		all.queuedMayWait.add(s.payer, s.mayWait)
 	}
 }
 
@@ -145,7 +150,7 @@ func (all *submissions) takeQueue() []*submission {
 	for _, s := range queue {
 		s.isQueued = false
 	}
-	all.queue, all.queued = nil, lines{}
+	all.queue, all.queued, all.queuedMayWait = nil, lines{}, lines{}
 	return queue
 }
 

@@ -61,22 +61,29 @@ func (p *Pool) Submit(now time.Time, envelopes []*instruction.Envelope, replicat
 // signatures are checked. An envelope that the relay has already takes no room, so a desk can always send it again to get
 // the receipt.
 func (p *Pool) Flooding(envelopes []instruction.Sealed) bool {
-	var addressed, bare, memory lines
+	var addressed, bare, memory, mayWait lines
 	for _, e := range envelopes {
 		memory.add(payerOf(e.Sender()), memoryFor(e))
 		switch k := keyOf(e.Contents); {
 		case p.submissions.byKey[k] != nil || p.carries(p.shelf.byEnvelope[k]):
+			continue
 		case p.dispatches.isUnspent(e):
 			addressed.add(payerOf(e.Sender()), e.Load()+framingLoad)
 		default:
 			bare.add(payerOf(e.Sender()), e.Load()+framingLoad)
 		}
+		mayWait.add(payerOf(e.Sender()), countMayWait(e.Bodies))
 	}
 	if !p.submissions.hasMemoryFor(memory) {
 		return true
 	}
+	for payer, count := range mayWait.byPayer {
+		if !p.clockAdmits(payer, count) {
+			return true
+		}
+	}
 	for payer, load := range addressed.byPayer {
-		if !p.Room(payer, load) {
+		if !p.lanesAdmit(payer, load) {
 			return true
 		}
 	}
@@ -108,6 +115,10 @@ func (p *Pool) sendsToMany(payer uint64) bool {
 
 // Room reports whether the relay would take so much load from a member, with dispatches that are addressed to it.
 func (p *Pool) Room(member uint64, load int) bool {
+	return (load <= trickle || p.clockAdmits(member, load/plainLoad)) && p.lanesAdmit(member, load)
+}
+
+func (p *Pool) lanesAdmit(member uint64, load int) bool {
 	if p.isStuck() || load+p.submissions.queued.byPayer[member] > trickle && p.isAtCeiling(member) {
 		return false
 	}
@@ -163,7 +174,7 @@ func (p *Pool) fitsExpress(payer uint64, more int) bool {
 // lane, and in the cut. So n that flood get 1/(n+1) each, and the last part stays free for anyone else.
 // For one that is over par, only half of each counts. That still keeps blocks busy if the others go away.
 func (p *Pool) fitsBulk(payer uint64, isOverPar bool) bool {
-	queued, lane, window := p.submissions.queued, p.ownLane(true).due, p.window()
+	queued, lane, window := p.submissions.queued, p.ownLane(true).due, p.intakeWindow()
 	sharers := len(p.others) + 1
 	if p.Network.IsBatcher(p.Self) {
 		sharers = len(p.Network.Batchers())

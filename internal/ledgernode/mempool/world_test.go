@@ -14,6 +14,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/machine/job"
 	"github.com/tidewater-clearing/tidewater/internal/machine/timer"
@@ -65,6 +66,7 @@ type world struct {
 	sharedUntil time.Time
 	feigning    stake.Set
 	suspended   map[uint64]bool
+	backlog     ledger.Backlog
 
 	standIn
 	// transfers has every instruction, by the number in its ref.
@@ -308,6 +310,7 @@ func (n *node) boot() {
 		Changed:     func(time.Time) { n.changes++ },
 		CatchingUp:  func(time.Time) bool { return n.catchingUp },
 		Congested:   n.congested,
+		Backlog:     func() ledger.Backlog { return n.backlog },
 		MayDispatch: func(member, _ uint64) bool { return !n.suspended[member] },
 		TrueTime:    func(now time.Time) time.Time { return now.Add(n.slowBy) },
 		Forged:      func(_ *chain.Block, fault error) { n.alarm = fault },

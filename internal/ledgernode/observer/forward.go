@@ -21,6 +21,9 @@ import (
 // maxOutstanding bounds the instructions that have no outcome yet. It is ten seconds' worth at 50,000 a second.
 const maxOutstanding = 1 << 19
 
+// An instruction that is on its way takes outstandingMemory, with its share of the block that brings it back.
+const outstandingMemory = 2 << 10
+
 // A forwarder is an api.Pool that gets instructions into blocks as any desk would: through the client, with all its
 // failover. Relays can't tell an observer from a desk, and hold both to the same limits. The receipts that relays send
 // back serve only to stop the client from sending again. Desks get their receipts from the observer's own ledger.
@@ -32,6 +35,8 @@ type forwarder struct {
 	// outstanding has the hashes of the envelopes that are on their way, and count their instructions.
 	outstanding map[chain.Hash]bool
 	count       int
+	// spareMemory is as in mempool.Config.
+	spareMemory func() int
 }
 
 func newForwarder(history *epoch.History, confirmed []genesis.Hash, known *roster.Roster) (*forwarder, error) {
@@ -84,7 +89,7 @@ func (f *forwarder) Submit(envelopes []*instruction.Envelope, replicated func())
 func (f *forwarder) enter(envelopes []*instruction.Envelope) (fresh []*instruction.Envelope, room bool) {
 	f.forwarding.Lock()
 	defer f.forwarding.Unlock()
-	if f.count >= maxOutstanding {
+	if f.count >= maxOutstanding || f.spareMemory != nil && f.count > max(f.spareMemory()/outstandingMemory, 0) {
 		return nil, false
 	}
 	for _, e := range envelopes {

@@ -107,6 +107,7 @@ func Open(config Config, clock func() time.Time) (_ *Observer, err error) {
 	o.proven, o.checks.verifier, o.checks.byDigest = o.replica.Final(), o.replica.Verifier(), map[chain.Hash]*signatureCheck{}
 	if err = o.followRoster(); err == nil {
 		o.forwarder, err = newForwarder(o.history, confirmed, o.relays.roster())
+		o.spareMemory = ledger.SpareMemory
 	}
 	if err != nil {
 		return nil, errors.Join(err, o.node.Close())

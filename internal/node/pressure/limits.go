@@ -24,6 +24,16 @@ func OwnLimits() Limits {
 	return limits
 }
 
+// OwnMemory returns the limit on memory, or the machine's memory if that is less.
+func OwnMemory() uint64 {
+	var kilobytes uint64
+	text, _ := os.ReadFile("/proc/meminfo")
+	if _, err := fmt.Sscanf(string(text), "MemTotal: %d", &kilobytes); err != nil {
+		return OwnLimits().Memory
+	}
+	return min(OwnLimits().Memory, kilobytes<<10)
+}
+
 // limitsIn also returns the directory of the group that limits the cores, if any does.
 func limitsIn(root fs.FS) (limits Limits, limiting string) {
 	limits = Limits{Memory: math.MaxUint64, Cores: math.MaxFloat64}

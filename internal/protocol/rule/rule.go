@@ -52,6 +52,10 @@ const SweepsCountLinkedTrades Rule = 5
 // EarlyTurnsGoInOrder lets a waiting transfer go on whatever those behind it need. Before, they could hold it until the night's end.
 const EarlyTurnsGoInOrder Rule = 5
 
+// AWindowHasRoomToWait lets as many instructions await their turn as relays may have on the way. Before, a backlog that began
+// without notice could find a block with more than there was room for.
+const AWindowHasRoomToWait Rule = 5
+
 // Version 5: locks and the register.
 
 // LocksTakeAllAccounts has a lock's buyer and its agent sign for all their accounts, since neither acts for any one of them.

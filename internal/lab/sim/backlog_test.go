@@ -1,0 +1,84 @@
+//go:build !race
+
+package sim
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/devnet/workload"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
+	"github.com/tidewater-clearing/tidewater/internal/testkit"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+)
+
+// Each payer has a purchase open that would take all its cash, so its payments await their turn once a night has put the clock
+// behind. The clock's budget and the room are a 256th of the real ones, and payments come four times as fast as that clock can
+// carry them out at its best (bug 1441).
+func TestABacklogWaitsAtTheDesksAndNoCoveredTransferIsRefused(t *testing.T) {
+	testkit.Slow(t)
+	t.Parallel()
+	const scale, rate, nightAt, seconds, recoveredAt, stranger, bond = 256, 800, 6_000, 70, 55_000, 9, "US0378331005"
+	for seed, c := range []struct {
+		payers  int
+		version genesis.Version
+	}{{1, genesis.NewestVersion}, {4, genesis.NewestVersion}, {2, genesis.Version4}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			t.Parallel()
+			play := playOf(4, time.Second)
+			rows := &play.Workload.Transfers
+			add := func(at int, from, to int, terms workload.Terms) {
+				terms.From, terms.To = workload.Account{Member: uint64(from), Number: 1}, workload.Account{Member: uint64(to), Number: 1}
+				*rows = append(*rows, workload.Transfer{At: workload.Millis(at), Ref: fmt.Sprintf("R%07d", len(*rows)), Terms: terms})
+			}
+			payment := workload.Terms{Kind: workload.Pay, Currency: "USD", Amount: 1}
+			*rows, play.Workload.Holdings = nil, []workload.Holding{{Asset: "USD"}, {Asset: bond}}
+			for payer := range c.payers {
+				add(0, 10, payer, workload.Terms{Kind: workload.DVP, ISIN: bond, Quantity: 2 * plenty, Currency: "USD", Amount: plenty, GiveUp: 3_600_000})
+			}
+			for i := range 600 {
+				add(i, 5+i%4, 5+(i+1)%4, workload.Terms{Kind: workload.FOP, ISIN: bond, Quantity: plenty + 1, Due: nightAt, GiveUp: nightAt + 1})
+			}
+			for i := range rate * seconds {
+				if add(i*1000/rate, i%c.payers, 11, payment); i%(rate/4) == 0 {
+					add(i*1000/rate, stranger, 11, payment)
+				}
+			}
+			slices.SortStableFunc(*rows, func(a, b workload.Transfer) int { return cmp.Compare(a.At, b.At) })
+			play.Version, play.Clients, play.Until = c.version, 0, (seconds+10)*time.Second
+			w := must.Get(play.newWorld(uint64(seed)))
+			w.limits = state.LimitsOf(w.network.Genesis)
+			w.limits.Budget, w.limits.Aside, w.limits.AllAside, w.limits.Open = w.limits.Budget/scale, 4*w.limits.Aside/scale, 4*w.limits.AllAside/scale, 200
+			must.Get(w.play.run())
+			var refused, late, heldUp int
+			var longest time.Duration
+			for i, f := range w.play.rows.fates {
+				row := (*rows)[i]
+				wait := cmp.Or(f.answeredAt, w.now+time.Hour) - w.play.zero - row.At.Duration()
+				if row.Kind != workload.Pay {
+					continue
+				}
+				longest = max(longest, wait)
+				switch {
+				case f.answeredAt != 0 && f.outcome != instruction.Settled:
+					refused++
+				case row.From.Member == stranger && wait > promisedWait:
+					heldUp++
+				case row.At > recoveredAt && wait > promisedWait/2:
+					late++
+				}
+			}
+			if t.Logf("the longest wait was %v", longest); longest < promisedWait/2 {
+				t.Error("no backlog has built up")
+			}
+			if refused+late+heldUp > 0 {
+				t.Errorf("%d covered payments were refused, %d were slow long after the night, and %d of a stranger's were late", refused, late, heldUp)
+			}
+		})
+	}
+}
