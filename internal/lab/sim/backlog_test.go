@@ -18,12 +18,12 @@ import (
 )
 
 // Each payer has a purchase open that would take all its cash, so its payments await their turn once a night has put the clock
-// behind. The clock's budget and the room are a 256th of the real ones, and payments come four times as fast as that clock can
+// behind. The clock's budget and the room are a 512th of the real ones, and payments come four times as fast as that clock can
 // carry them out at its best (bug 1441).
 func TestABacklogWaitsAtTheDesksAndNoCoveredTransferIsRefused(t *testing.T) {
 	testkit.Slow(t)
 	t.Parallel()
-	const scale, rate, nightAt, seconds, recoveredAt, stranger, bond = 256, 800, 6_000, 70, 55_000, 9, "US0378331005"
+	const scale, rate, nightAt, seconds, recoveredAt, stranger, bond = 512, 1600, 6_000, 70, 55_000, 9, "US0378331005"
 	for seed, c := range []struct {
 		payers  int
 		version genesis.Version

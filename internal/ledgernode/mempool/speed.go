@@ -85,13 +85,16 @@ func (p *Pool) window() int {
 // journal/memory-under-load.md has the measurements.
 const MemoryPerLoad = 12
 
-// intakeWindow is the window, or what the spare memory holds if that is less. Batches that have left the lanes count too, since
-// they take most of their memory only as they are executed. It bounds what this relay takes from desks, and not what it proposes:
-// what others have taken it must hold anyway, and they would refuse a block that left it out.
-func (p *Pool) intakeWindow() int {
+// memoryWindow is the load that may wait in the lanes, by the spare memory. Batches that have left the lanes count against it,
+// since they take most of their memory only as they are executed.
+func (p *Pool) memoryWindow() int {
 	if p.SpareMemory == nil {
-		return p.window()
+		return math.MaxInt
 	}
 	ordered := max(p.shelf.comingLoad-p.lanes.load, 0)
-	return min(p.window(), max(p.SpareMemory()/MemoryPerLoad-ordered, MaxSize))
+	return max(p.SpareMemory()/MemoryPerLoad-ordered, MaxSize)
 }
+
+// intakeWindow bounds what this relay takes from desks. What it proposes doesn't go by its memory: it must hold what others
+// have taken anyway, and they would refuse a block that left that out.
+func (p *Pool) intakeWindow() int { return min(p.window(), p.memoryWindow()) }

@@ -167,7 +167,7 @@ func (p *Pool) fitsExpress(payer uint64, more int) bool {
 			needed += load
 		}
 	}
-	return needed <= p.expressRoom() && line <= max(p.expressAllowance(payer), trickle)
+	return needed <= p.expressRoom() && (line <= trickle || line <= p.expressAllowance(payer) && p.lanes.load < p.memoryWindow())
 }
 
 // fitsBulk reports whether a payer may add to the bulk lane. It may have its weight times what is free: in the window, in the
