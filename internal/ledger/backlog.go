@@ -48,6 +48,19 @@ func (l *Ledger) describeBacklog(final *layer, before Backlog) Backlog {
 	return b
 }
 
+// Deferred counts, by member, the instructions that the newest block has made await their turn.
+func (l *Ledger) Deferred() map[uint64]int {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	tip, counts := l.tip(), map[uint64]int{}
+	for index := 0; tip.isBehind() && index < len(tip.Members.List); index++ {
+		if count := tip.tradeLog.Deferred(uint32(index)); count > 0 {
+			counts[tip.Members.List[index].ID] = count
+		}
+	}
+	return counts
+}
+
 // A Burden counts a member's instructions that are open, or await their turn.
 type Burden struct {
 	Member uint64

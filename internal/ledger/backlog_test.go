@@ -9,8 +9,8 @@ import (
 )
 
 func TestTheBacklogCountsWhatWaitsUntilTheClockHasCaughtUp(t *testing.T) {
-	s := playBesideABacklog(t, 1, func(*Limits) {}, "cover FOP 1>0 bond=100 due=2s", "7x short# FOP 0>2 bond=150")
-	s.block("14s", "3x more# FOP 0>2 bond=150")
+	s := playBesideABacklog(t, 1, func(*Limits) {}, "cover FOP 1>0 bond=100 due=2s\nfails FOP 77>0 bond=500 due=2s", "7x short# FOP 0>2 bond=500")
+	s.block("14s", "3x more# FOP 0>2 bond=500")
 	backlog := s.play.Membership().Backlog()
 	if len(backlog.Members) != 1 || backlog.Members[ledgertest.Members[0]] != (Waiting{Now: 10, Begun: 10}) || backlog.Room != s.play.Limits.Aside {
 		t.Errorf("the backlog is %+v", backlog)

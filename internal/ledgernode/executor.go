@@ -161,6 +161,7 @@ func (n *Node) startExecuting(since time.Time, block hashedBlock) {
 	}
 	var err error
 	var isResumed bool
+	var deferred map[uint64]int
 	isLong := chain.IsClosing(block.Height) && n.executions[block.Parent].outlook.IsCycleLong
 	n.startJob(cost, func() error {
 		if isResumed = n.replica.Resume(); !isResumed {
@@ -170,7 +171,7 @@ func (n *Node) startExecuting(since time.Time, block hashedBlock) {
 		if errors.Is(err, replica.ErrUnknownParent) {
 			return nil
 		}
-		done.change, done.outlook = n.replica.ChangeAfter(block.hash), n.replica.Outlook()
+		done.change, done.outlook, deferred = n.replica.ChangeAfter(block.hash), n.replica.Outlook(), n.replica.Deferred()
 		return err
 	}, func(now time.Time) {
 		if !isResumed {
@@ -191,6 +192,7 @@ func (n *Node) startExecuting(since time.Time, block hashedBlock) {
 		n.reportExecuted(block.hash)
 		n.config.Listener.Executed(now.Sub(since))
 		n.pool.Executed(done.batches, now.Sub(since))
+		n.pool.Deferred(deferred)
 	})
 }
 

@@ -117,3 +117,13 @@ func (p *Pool) followBacklog(height uint64) {
 		p.rations.advance(next)
 	}
 }
+
+// Deferred takes how many of each member's instructions a block that is not yet final has made wait. It begins a ration a
+// second sooner than the final block would, and a second's flood takes the clock two more to carry out.
+func (p *Pool) Deferred(counts map[uint64]int) {
+	for member, count := range counts {
+		u := p.rations.rationed[member]
+		u.part = max(u.part, float64(count)/float64(max(p.shelf.mayWait.byPayer[member], count)))
+		p.rations.rationed[member] = u
+	}
+}

@@ -165,6 +165,9 @@ func (r *Replica) ChangeAfter(block chain.Hash) *epoch.Change {
 // Outlook returns the settlement clock's, after the block that was executed last.
 func (r *Replica) Outlook() ledger.Outlook { return r.view.Load().ledger.Outlook() }
 
+// Deferred is the ledger's, for the block that was executed last.
+func (r *Replica) Deferred() map[uint64]int { return r.view.Load().ledger.Deferred() }
+
 // reach executes and undoes blocks as needed, until e's block is among those applied to the ledger.
 func (r *Replica) reach(e *execution) error {
 	depth := int(e.block.Height - r.applied[0].block.Height)
