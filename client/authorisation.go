@@ -30,7 +30,7 @@ func (n *Connection) Authorisation(ctx context.Context, signer instruction.Signe
 	if err != nil {
 		return nil, err
 	}
-	a, err := proven(ctx, n, n.client.receipts.VerifyAuthorisation, response.Authorisation)
+	a, err := proven(ctx, n, n.client.receipts.VerifyAuthorisationProvisionally, response.Authorisation)
 	if err != nil {
 		return nil, err
 	}

@@ -60,6 +60,18 @@ func IsAuthorisation(data []byte) bool {
 
 // VerifyAuthorisation checks an authorisation, given as a JSON file or in its compact form.
 func (v *Verifier) VerifyAuthorisation(data []byte) (*Authorisation, error) {
+	a, err := v.VerifyAuthorisationProvisionally(data)
+	if err == nil {
+		err = a.Receipt.CheckListed()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return a, nil
+}
+
+// VerifyAuthorisationProvisionally is to VerifyAuthorisation as VerifyProvisionally is to Verify.
+func (v *Verifier) VerifyAuthorisationProvisionally(data []byte) (*Authorisation, error) {
 	if len(data) > MaxSize {
 		return nil, fmt.Errorf("not an authorisation: larger than %d bytes", MaxSize)
 	}

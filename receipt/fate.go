@@ -87,9 +87,9 @@ func (v *Verifier) unlistedIn(proof *chain.Finality) *Restart {
 	return nil
 }
 
-// checkListed fails for a block that can't stand as a proof by itself. VerifyBlock passes it, for callers that tie it to a
-// history under a newer block.
-func (b *Block) checkListed() error {
+// CheckListed returns an *UnprovenError for a block that is older than a restart can vouch for. VerifyBlock passes it, for
+// callers that tie it to a history under a newer block.
+func (b *Block) CheckListed() error {
 	if b.unlistedIn == nil {
 		return nil
 	}

@@ -45,7 +45,7 @@ type Block struct {
 	outcomes, state merkle.Hash
 	finality        []byte
 	restsOn         uint32   // see chain.Finality.RestsOn
-	unlistedIn      *Restart // see checkListed
+	unlistedIn      *Restart // see CheckListed
 	isFormat1       bool
 	calendar        *genesis.Calendar
 }

@@ -71,6 +71,11 @@ func CheckCursor(history *epoch.History, from Cursor) error {
 	if from.Restarts == len(cuts) || from.Number == 0 && from.Time == 0 && from.Height <= common {
 		return nil
 	}
+	for _, handover := range history.Restarts()[from.Restarts:] {
+		if !handover.Change.Restart.IsTraced() { // The chains may have parted anywhere.
+			common = history.First().Origin.Height + 1
+		}
+	}
 	return fmt.Errorf("the cursor is from before a restart, so it may be that %w: take back what you have booked from height %d on, and read on from that height. "+
 		"If you have chosen the cursor since the last restart, set its count of restarts to %d", ErrGivenUp, common, len(cuts))
 }

@@ -323,6 +323,11 @@ func (s *forkedChain) shortList() {
 	s.show("a kept receipt below the list", unproven, s.receiptAt(kept, 5))
 	s.show("a kept receipt in the list", accepted, s.receiptAt(kept, 7))
 	s.show("an undone receipt at a height in the list", givenUp, s.receiptAt(s.lost, 7))
+	statement := (&changingChain{forge: s.forge}).statement(5, 4, s.lost[4].Time, Position{"a", "USD", 500})
+	s.steps = append(s.steps, restartStep{sharedStep: sharedStep{Name: "a statement below the list", Verdict: unproven, Statement: statement}})
+	pay := instruction.Instruction{Kind: instruction.Pay, From: instruction.Account{Member: 1, ID: "a"}, To: instruction.Account{Member: 2, ID: "b"}, Currency: "USD", Amount: 5}
+	paid, signature := (&changingChain{forge: s.forge}).ended(chain.Alone(0), 5, instruction.Settled, pay, ledgertest.Signer(1, 0))
+	s.steps = append(s.steps, restartStep{sharedStep: sharedStep{Name: "an authorisation below the list", Verdict: unproven, Authorisation: JoinAuthorisation(paid, signature, [][]byte{nil})}})
 }
 
 // Bugs 1494 and 1495.

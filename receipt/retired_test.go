@@ -31,7 +31,7 @@ func (s *changingChain) statement(blockHeight, height, time uint64, positions ..
 	leaf := portfolio.Leaf{Height: height, Time: time, Member: 2, List: sha256.Sum256(encodeList(positions))}
 	state := history.State{Rest: chain.Hash{7}, Holdings: leaf.Hash()}
 	finality := s.prove(0, blockHeight, chain.Results{State: state.Hash()})
-	statement := Statement{s.ID, leaf.Member, height, time, positions, 0, AppendStatementProof(nil, finality, state, leaf, 0, 1, nil), false, nil}
+	statement := Statement{s.ID, leaf.Member, height, time, positions, 0, AppendStatementProof(nil, finality, state, leaf, 0, 1, nil), nil, false, nil}
 	return string(must.Get(statement.MarshalJSON()))
 }
 

@@ -46,6 +46,7 @@ type Statement struct {
 	Epoch uint32
 
 	proof     []byte
+	unlisted  error // see Block.CheckListed
 	isFormat1 bool
 	// proven is nil unless this is a copy from Showing.
 	proven *Statement
@@ -102,7 +103,7 @@ func (v *Verifier) openProof(proof []byte, listHash genesis.Hash) (*Statement, e
 	if witness.precedes(leaf.Height, leaf.Time) {
 		return nil, errors.New("proof: the positions are dated after the block that proves them")
 	}
-	return &Statement{witness.ChainID, leaf.Member, leaf.Height, leaf.Time, nil, witness.Electorate.Epoch(), bytes.Clone(proof), witness.isFormat1, nil}, nil
+	return &Statement{witness.ChainID, leaf.Member, leaf.Height, leaf.Time, nil, witness.Electorate.Epoch(), bytes.Clone(proof), witness.CheckListed(), witness.isFormat1, nil}, nil
 }
 
 func decodeList(list []byte) ([]Position, error) {
@@ -181,6 +182,9 @@ func (v *Verifier) VerifyStatement(data []byte) (*Statement, error) {
 	}
 	if proven, err := s.MarshalJSON(); err != nil || !strictjson.Same(data, proven) {
 		return nil, fmt.Errorf("the file says other things than its proof, which is of member %d at height %d", s.Member, s.Height)
+	}
+	if s.unlisted != nil {
+		return nil, s.unlisted
 	}
 	return s, nil
 }

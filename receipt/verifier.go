@@ -77,7 +77,7 @@ func (v *Verifier) Genesis() *genesis.File { return v.network.Genesis }
 func (v *Verifier) Verify(data []byte) (*Receipt, error) {
 	r, err := v.VerifyProvisionally(data)
 	if err == nil {
-		err = r.checkListed()
+		err = r.CheckListed()
 	}
 	if err != nil {
 		return nil, err

@@ -88,7 +88,7 @@ type records struct {
 
 type lossReport struct {
 	statement.Findings
-	// Statements are the files of those that were given up.
+	// Statements are the files of those that are given up or unproven.
 	Statements []string `json:"statements"`
 	// RenewalFile is empty if there is nothing to renew.
 	RenewalFile string         `json:"renewal_file,omitempty"`
@@ -101,11 +101,13 @@ type knownRestart struct {
 	ID     genesis.Hash `json:"id"`
 	Time   string       `json:"time"`
 	Common uint64       `json:"common_height"`
+	// Untraced is the restart's MayGoDeeper.
+	Untraced bool `json:"untraced,omitempty"`
 }
 
 func (r *lossReport) noteRestarts(all []receipt.Restart) {
 	for _, restart := range all {
-		r.Restarts = append(r.Restarts, knownRestart{restart.ID, formatTime(int64(restart.Time)), restart.Common})
+		r.Restarts = append(r.Restarts, knownRestart{restart.ID, formatTime(int64(restart.Time)), restart.Common, restart.MayGoDeeper})
 	}
 }
 
@@ -171,16 +173,14 @@ func (r *records) addProof(path string, data []byte) error {
 	_, err := r.verify(data)
 	givenUp, isGivenUp := errors.AsType[*receipt.GivenUpError](err)
 	if doubt, isUnproven := errors.AsType[*receipt.UnprovenError](err); isUnproven { // The history will show whether it stands.
-		if givenUp = (&receipt.GivenUpError{Restart: doubt.Restart}); doubt.MayGoDeeper {
-			givenUp.Common = min(doubt.Common, max(doubt.Height, 1)-1)
-		}
+		givenUp = &receipt.GivenUpError{Restart: doubt.Restart}
 	} else if !isGivenUp {
 		if claim, noReceipt := receipt.UnverifiedClaim(data); err == nil && noReceipt == nil {
 			r.losses.AddKept(claim)
 		}
 		return err
 	}
-	if !receiptfile.OpensAsReceipt(data) && (receipt.IsStatement(data) || statement.IsProven(data)) {
+	if !receiptfile.OpensAsReceipt(data) && (receipt.IsStatement(data) || statement.IsProven(data) || statement.IsHolders(data)) {
 		r.report.Statements = append(r.report.Statements, path)
 		return nil
 	}
@@ -200,11 +200,15 @@ func (r *lossReport) print(output io.Writer) error {
 		fmt.Fprintf(table, "%s of member %d %s.\n", printable(caution.Ref), caution.Sender, caution.Advice)
 	}
 	for _, path := range r.Statements {
-		fmt.Fprintf(table, "%s is a statement that was given up. Draw it up again.\n", printable(path))
+		fmt.Fprintf(table, "%s is a statement that was given up, or can no longer be proven. Draw it up again.\n", printable(path))
 	}
 	fmt.Fprintf(table, "%d lost, of what these records show. Everything up to height %d stands.\n", len(r.Lost), r.Common)
-	for i := 0; i < len(r.Restarts) && len(r.Restarts) > 1; i++ {
-		fmt.Fprintf(table, "The restart of %s has the common height %d.\n", r.Restarts[i].Time, r.Restarts[i].Common)
+	for _, restart := range r.Restarts {
+		if restart.Untraced {
+			fmt.Fprintf(table, "The restart of %s can't tell where the chains parted, so give your records from before height %d too.\n", restart.Time, restart.Common)
+		} else if len(r.Restarts) > 1 {
+			fmt.Fprintf(table, "The restart of %s has the common height %d.\n", restart.Time, restart.Common)
+		}
 	}
 	if r.hasExport {
 		fmt.Fprintln(table, "An export shows no refusal, void, hold or cancellation. Only your receipts do.")

@@ -75,7 +75,8 @@ func NewLosses(verifier *receipt.Verifier, member uint64) (*Losses, error) {
 	if len(restarts) == 0 {
 		return nil, errors.New("the network has not been restarted")
 	}
-	l := &Losses{verifier: verifier, member: member, common: sureOf(restarts[len(restarts)-1]), restarts: restarts, oldest: math.MaxUint64, seen: map[string]bool{}}
+	l := &Losses{verifier: verifier, member: member, restarts: restarts, oldest: math.MaxUint64, seen: map[string]bool{}}
+	l.common = l.sureOf(restarts[len(restarts)-1])
 	for range len(restarts) + 1 {
 		l.byFact = append(l.byFact, map[fact][]*Loss{})
 	}
@@ -83,8 +84,14 @@ func NewLosses(verifier *receipt.Verifier, member uint64) (*Losses, error) {
 }
 
 // sureOf returns the last height whose outcomes a restart can't have undone. Those of a block of transfers are in its child,
-// which two builds may have made differently.
-func sureOf(restart receipt.Restart) uint64 { return restart.Common &^ 1 }
+// which two builds may have made differently. If the restart could not trace its loss, the chains may have parted anywhere.
+func (l *Losses) sureOf(restart receipt.Restart) uint64 {
+	if restart.MayGoDeeper {
+		origin, _ := l.verifier.Genesis().Origin()
+		return origin
+	}
+	return restart.Common &^ 1
+}
 
 // eraAt counts the restarts before a time. What was undone and sent again has a record in each of two eras, and is one event.
 func (l *Losses) eraAt(time uint64) (era int) {
@@ -100,7 +107,7 @@ func (l *Losses) Common() uint64 {
 	common := l.common
 	for _, restart := range l.restarts {
 		if l.oldest == math.MaxUint64 || l.oldest/1000 <= restart.Time/1000 {
-			common = min(common, sureOf(restart))
+			common = min(common, l.sureOf(restart))
 		}
 	}
 	return common
@@ -122,10 +129,10 @@ func (l *Losses) AddReceipt(claim receipt.Claim, by receipt.Restart) error {
 		return fmt.Errorf("member %d is no party to it, so its history can't show what became of it", l.member)
 	}
 	l.oldest = min(l.oldest, claim.Time)
-	sure := sureOf(by)
+	sure := l.sureOf(by)
 	for _, later := range l.restarts {
 		if later.Epoch > by.Epoch {
-			sure = min(sure, sureOf(later))
+			sure = min(sure, l.sureOf(later))
 		}
 	}
 	if claim.Height > sure { // Otherwise it was only proven by a later block.
@@ -214,10 +221,10 @@ func (l *Losses) addMovement(m *Movement, of fact) error {
 	}
 	l.oldest, l.firstRow = min(l.oldest, milliseconds(m.Time)), min(l.firstRow, m.ID.Outcome)
 	for i, restart := range l.restarts {
-		if m.Height > sureOf(restart) && (i == len(l.restarts)-1 || m.Date <= l.verifier.Genesis().Calendar().DateAt(int64(restart.Time))) {
+		if m.Height > l.sureOf(restart) && (i == len(l.restarts)-1 || m.Date <= l.verifier.Genesis().Calendar().DateAt(int64(restart.Time))) {
 			loss := &Loss{Sender: of.sender, Ref: of.ref, Kind: m.Kind, Height: m.Height, Date: m.Date, Was: of.what, leastNumber: l.firstRow}
 			l.add(fmt.Sprint(m.ID, m.Height, of), of, milliseconds(m.Time), loss)
-			l.common = min(l.common, sureOf(restart))
+			l.common = min(l.common, l.sureOf(restart))
 		}
 	}
 	return nil

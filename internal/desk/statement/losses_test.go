@@ -87,3 +87,14 @@ func TestAReceiptOfTheLastCommonBlockCanBeLost(t *testing.T) {
 	must.Succeed(t, losses.AddReceipt(receipt.Claim{Instruction: *kept.Transfer("wrong", 7), Height: 3}, losses.restarts[0]))
 	kept.expectLost(losses, "wrong")
 }
+
+// Bug 1563.
+func TestARowBelowTheListOfAnUntracedRestartCanBeLost(t *testing.T) {
+	before, kept := forkWith(t, "both", "lost").exportText(), restartedWith(t, "both")
+	losses := kept.losses()
+	losses.restarts[0].Common, losses.restarts[0].MayGoDeeper, losses.common = 100, true, 100
+	must.Succeed(t, losses.AddExport(strings.NewReader(before), false))
+	if kept.expectLost(losses, "lost"); losses.Common() != 0 {
+		t.Errorf("it vouches for all up to height %d", losses.Common())
+	}
+}

@@ -48,6 +48,9 @@ func (p *proof) openBooks(verifier *receipt.Verifier, member uint64) (*receipt.B
 		return empty, nil
 	}
 	books, err := verifier.VerifyBooks(p.Books.Finality, p.Books.Proof)
+	if err == nil {
+		err = books.Head.CheckListed()
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -140,7 +143,7 @@ func (p *proof) draw(verifier *receipt.Verifier, member uint64, period Period, a
 		if err != nil {
 			return nil, err
 		}
-		if err := page.CheckWhole(books.Member); err != nil {
+		if err := cmp.Or(page.CheckWhole(books.Member), page.Head.CheckListed()); err != nil {
 			return nil, err
 		}
 		t.add(page)

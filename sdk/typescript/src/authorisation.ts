@@ -1,6 +1,7 @@
 // The proof of who signed an instruction: docs/specification/receipts.md.
 
 import { ed25519 } from "@noble/curves/ed25519.js";
+import { checkListed } from "./finality.js";
 import { migrated, readOldBody } from "./format1.js";
 import type { Genesis } from "./genesis.js";
 import { type Instruction, type Signature, encodeBody, encodeSigned, encodeTerms, messageOf, readSignatures } from "./instruction.js";
@@ -34,6 +35,13 @@ interface Signing { body: Receipt["instruction"]; signatures: Signature[]; messa
 
 /** verifyAuthorisation takes one in either form, offline, and throws Invalid unless all that it says is proven. */
 export function verifyAuthorisation(verifier: Verifier, authorisation: Uint8Array | string): Authorisation {
+  const verified = openAuthorisation(verifier, authorisation);
+  checkListed(verified.receipt.block);
+  return verified;
+}
+
+/** openAuthorisation is verifyAuthorisation, but passes one that is older than a restart can vouch for. */
+export function openAuthorisation(verifier: Verifier, authorisation: Uint8Array | string): Authorisation {
   if (typeof authorisation !== "string" && isCompact(authorisation)) return verifyCompact(verifier, authorisation);
   const file = parseObject(typeof authorisation === "string" ? authorisation : textOf(authorisation, "the authorisation"), "the authorisation");
   const verified = verifyCompact(verifier, fromHex(file.proof, "proof"));

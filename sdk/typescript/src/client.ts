@@ -1,7 +1,7 @@
 // What a desk calls: docs/api.md.
 
 import { randomBytes } from "@noble/hashes/utils.js";
-import { type Authorisation, verifyAuthorisation } from "./authorisation.js";
+import { type Authorisation, openAuthorisation } from "./authorisation.js";
 import type { Calendar } from "./calendar.js";
 import { Desk } from "./desk.js";
 import { RefUsed, Undecided } from "./errors.js";
@@ -240,7 +240,7 @@ export class Client {
   async authorisation(archive: Archive, signer: Signer, of: { sender: bigint; ref: string }, signal = AbortSignal.timeout(waitMs)): Promise<Authorisation> {
     const token = await this.nodes.token(signer, archive.validator);
     const answer = await this.nodes.call(archive.node, "GetAuthorisation", { sender: String(of.sender), ref: of.ref }, signal, token, undefined, this.beginRead().askedMs);
-    const proof = await this.nodes.proven(archive.node, signal, () => verifyAuthorisation(this.verifier, fromBase64(answer.authorisation)));
+    const proof = await this.nodes.proven(archive.node, signal, () => openAuthorisation(this.verifier, fromBase64(answer.authorisation)));
     const { receipt } = proof;
     check(refOf(receipt.instruction, of.sender) === of.ref && usedItsRef(this.verifier.genesis, receipt), "the authorisation is of another instruction");
     return proof;

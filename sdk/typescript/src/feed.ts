@@ -49,7 +49,7 @@ export function checkKept({ predecessor: old }: Genesis, { number = 0n, height =
 export function checkRestarts({ restarts: known, confirmedCount: count }: Verifier["history"], { number, height = 0n, timeMs, restarts = 0 }: Cursor): void {
   const isCommon = !number && !timeMs && (height === 0n || (known.length >= count && known.slice(restarts).every(({ common }) => height <= (common | 1n))));
   check(restarts <= count, `the cursor counts ${restarts} restarts of the network, and ${count} are confirmed here`);
-  check(restarts === count || isCommon, "the cursor is from before a restart: take back what you have booked from the restart's common height on, and read on from that height. " +
+  check(restarts === count || isCommon, "the cursor is from before a restart: take back what you have booked from the restart's common height on, or from the start if it mayGoDeeper, and read on from that height. " +
     `If you have chosen the cursor since the last restart, set its \`restarts\` to ${count}`);
 }
 

@@ -95,3 +95,8 @@ function checkChain(headers: Header[]): void {
     check(equal(child.parent, parent.hash) && child.height === parent.height + 1n, "the headers do not form a chain");
   }
 }
+
+/** checkListed throws Unproven for a block that is older than a restart can vouch for. */
+export function checkListed({ unlistedIn, height }: Pick<FinalBlock, "unlistedIn" | "height">): void {
+  if (unlistedIn) throw new Unproven(unlistedIn, height, true);
+}

@@ -2,7 +2,7 @@
 
 import type { BondTerms } from "./register.js";
 import { effects } from "./effects.js";
-import { type FinalBlock, verifyFinality } from "./finality.js";
+import { type FinalBlock, checkListed, verifyFinality } from "./finality.js";
 import { adviceOnFormat1, checkStamp, migrated, readOldBody } from "./format1.js";
 import type { Genesis } from "./genesis.js";
 import { History } from "./history.js";
@@ -97,8 +97,7 @@ export class Verifier {
   verify(receipt: Uint8Array | string): Receipt {
     const isText = typeof receipt === "string";
     const verified = !isText && isCompact(receipt) ? this.verifyCompact(receipt) : this.verifyFile(isText ? receipt : textOf(receipt, "the receipt"));
-    const { unlistedIn, height } = verified.block;
-    if (unlistedIn) throw new Unproven(unlistedIn, height, true);
+    checkListed(verified.block);
     return verified;
   }
 

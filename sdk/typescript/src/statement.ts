@@ -1,6 +1,7 @@
 // The proof that a list of a member's positions is true and complete: docs/specification/receipts.md.
 
 import { sha256 } from "@noble/hashes/sha2.js";
+import { checkListed } from "./finality.js";
 import { readOldState } from "./format1.js";
 import { parseObject } from "./json.js";
 import { climb, hashLeaf, readPath } from "./merkle.js";
@@ -71,10 +72,12 @@ export function verifyStatement(verifier: Verifier, text: string): Statement {
   verifier.checkLabel(claims.format, "statement");
   check(claims.chain_id === toHex(verifier.genesis.chainId), "the statement is of another network");
   check(Array.isArray(positions), "the statement has no positions");
-  const statement = openStatement(verifier, fromHex(claims.proof, "proof"), encodeList(positions));
+  const proof = fromHex(claims.proof, "proof");
+  const statement = openStatement(verifier, proof, encodeList(positions));
   const { positions: proven, ...others } = statement.file;
   checkClaims(claims, others as Record<string, string>);
   (proven as Record<string, string>[]).forEach((position, i) => checkClaims(positions[i], position));
+  checkListed(verifier.verifyBlock(new Reader(proof, "the proof").sized()));
   return statement;
 }
 
