@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/desk/iso20022"
 	"github.com/tidewater-clearing/tidewater/internal/desk/iso20022/messagetest"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
@@ -447,5 +448,29 @@ func TestOnlyTheCancellationOfATradeThatStandsAloneIsClaimedOutOfTurn(t *testing
 			t.Errorf("%s: it has claimed %s", name, order)
 		}
 		must.Do(o.gateway.Close())
+	}
+}
+
+func TestOpenLinksCostATurnNothingUnlessItsTradesLeadToThem(t *testing.T) {
+	allocations := func(links int) float64 {
+		o := inMemory(t)
+		for i := range links {
+			in := o.purchase(fmt.Sprint("L", i), 1)
+			in.Schedule.Links.With, in.Signatures = fmt.Sprint("L", i^1), []instruction.Signature{{Member: 1}}
+			in.From, in.To, in.Expiry = in.To, in.From, 1
+			o.gateway.setEntry(in.Ref, &entry{Body: in.AppendBody(nil), decoded: &in, Standing: iso20022.Standing{Outcome: instruction.Unmatched}})
+		}
+		o.send("a", o.delivery("D"))
+		o.turnAway = errDown
+		o.run(2)
+		return testing.AllocsPerRun(3, func() {
+			o.gateway.unanswered[0].sending = nil
+			if len(o.gateway.chooseWhatToSend()) != 1 || len(o.gateway.linked) != links {
+				t.Error("the delivery is not due, or the links are not open")
+			}
+		})
+	}
+	if few, many := allocations(2), allocations(2000); many > few+1000 {
+		t.Errorf("a turn allocates %v times beside 2 links, and %v beside 2,000", few, many)
 	}
 }

@@ -3,6 +3,8 @@ package gateway
 import (
 	"cmp"
 	"iter"
+	"maps"
+	"slices"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
@@ -68,6 +70,10 @@ type precedence struct {
 	entering, restricting sides
 	// leaders gives the trade that each names, or "" if it names none or several.
 	leaders map[string]string
+	// loaded are the trades whose links, to them and from them, have been taken from the state. A book may have very many, and a
+	// turn needs only those that its own trades lead to. loadedSides are the terms for whose trades that has been done.
+	loaded      map[string]bool
+	loadedSides sides
 	// queued has the terms of the instructions in the queue, where they are known.
 	queued map[string]side
 	// hasUnreadLinks means that any trade may be linked to one of them.
@@ -75,13 +81,33 @@ type precedence struct {
 }
 
 func newPrecedence(s *state) *precedence {
-	p := &precedence{state: s, busy: map[string]bool{}, changing: map[string]bool{}, ahead: map[string]bool{}, enabling: map[string]bool{},
+	return &precedence{state: s, busy: map[string]bool{}, changing: map[string]bool{}, ahead: map[string]bool{}, enabling: map[string]bool{},
 		frees: map[string][]string{}, needs: map[string][]string{}, tied: map[side][]string{}, entering: sides{}, restricting: sides{}, queued: map[string]side{},
-		leaders: map[string]string{}}
-	for id, links := range s.linked {
-		p.link(id, links)
+		leaders: map[string]string{}, loaded: map[string]bool{}, loadedSides: sides{}}
+}
+
+func (p *precedence) load(id string) {
+	if p.loaded[id] {
+		return
 	}
-	return p
+	p.loaded[id] = true
+	for _, each := range slices.AppendSeq([]string{id}, maps.Keys(p.state.namedBy[id])) {
+		links, isLinked := p.state.linked[each]
+		if _, isKnown := p.leaders[each]; isLinked && !isKnown {
+			p.link(each, links)
+		}
+	}
+}
+
+// tiedWith returns the linked trades with some terms, whose pairing is open.
+func (p *precedence) tiedWith(terms side) []string {
+	if !p.loadedSides[terms] {
+		p.loadedSides[terms] = true
+		for id := range p.state.ownSides[terms] {
+			p.load(id)
+		}
+	}
+	return p.tied[terms]
 }
 
 func (p *precedence) pairingOf(id string) pairing {
@@ -175,12 +201,13 @@ func (p *precedence) reach(trade string, links map[string][]string) iter.Seq2[st
 			if seen[id] {
 				continue
 			}
+			p.load(id)
 			pair := p.pairingOf(id)
 			if seen[id] = true; !yield(id, pair) {
 				return
 			}
 			if next = append(append(next, pair.with), links[id]...); pair.isOpen && !seenSides[pair.side] {
-				seenSides[pair.side], next = true, append(next, p.tied[pair.side.other()]...)
+				seenSides[pair.side], next = true, append(next, p.tiedWith(pair.side.other())...)
 			}
 		}
 	}
@@ -217,6 +244,7 @@ func (p *precedence) couldFreeAnother(cancelled string) bool {
 // whenever it comes, and has nothing else to bind.
 func (p *precedence) onlyFollows(id, cancelled string) bool {
 	for seen := map[string]bool{"": true}; !seen[id]; id = p.leaders[id] {
+		p.load(id)
 		if seen[id] = true; id == cancelled || id == p.pairingOf(cancelled).with {
 			return true
 		}

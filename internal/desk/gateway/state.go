@@ -42,6 +42,9 @@ type state struct {
 	requested map[string]int
 	// linked has, by TxId, the links of the entries that have any.
 	linked map[string]instruction.Links
+	// namedBy has those entries by the TxIds that they name, and ownSides the sides between own accounts by their terms.
+	namedBy  nameIndex[string]
+	ownSides nameIndex[side]
 	// owed has the names of the allegements that are Owed, and perhaps of some that no longer are.
 	owed []string
 }
@@ -190,11 +193,14 @@ func (s *state) nameOf(ref string) string {
 	return ref
 }
 
-// setEntry replaces or deletes an entry, and keeps TxIDs, requested and linked in step.
+// setEntry replaces or deletes an entry, and keeps TxIDs and the indexes in step.
 func (s *state) setEntry(name string, e *entry) {
 	s.Resting.set(name, nil)
 	if old := s.Entries.rows[name]; old != nil {
 		s.TxIDs.set(old.Ref, nil)
+		s.namedBy.remove(s.linked[name].With, name)
+		s.namedBy.remove(s.linked[name].After, name)
+		s.ownSides.remove(sideOf(old.instruction()), name)
 		delete(s.linked, name)
 		if s.requested[old.Target]--; s.requested[old.Target] == 0 {
 			delete(s.requested, old.Target)
@@ -212,11 +218,17 @@ func (s *state) index(name string, e *entry) {
 	s.requested[e.Target]++
 	if links := e.instruction().Schedule.Links; links.With != "" || links.After != "" {
 		s.linked[name] = links
+		s.namedBy.add(links.With, name)
+		s.namedBy.add(links.After, name)
+	}
+	if isTwoSided(e.instruction()) {
+		s.ownSides.add(sideOf(e.instruction()), name)
 	}
 }
 
 func (s *state) indexEntries() {
 	s.requested, s.linked = map[string]int{}, map[string]instruction.Links{}
+	s.namedBy, s.ownSides = nameIndex[string]{}, nameIndex[side]{}
 	for name, e := range s.Entries.rows {
 		s.index(name, e)
 	}
