@@ -105,3 +105,25 @@ func TestACashMessageThatIsNotReadGetsACashReply(t *testing.T) {
 	}
 	messagetest.Validate(t, o.cash[0].data)
 }
+
+func TestAClaimBetweenTwoClientsIsAnnouncedAndConfirmedToBoth(t *testing.T) {
+	o := inMemory(t)
+	o.ownTrade("false")
+	receipt := o.purchase("R", 5000)
+	receipt.To, receipt.Schedule.Partial = instruction.Account{Member: 1, ID: "B"}, false
+	delivery := receipt
+	delivery.Kind, delivery.Ref = instruction.Deliver, "D"
+	o.offer(delivery)
+	o.offer(receipt)
+	o.offerAndSettle(instruction.Instruction{Kind: instruction.Coupon, Ref: "C", From: instruction.Account{Member: 1, ID: "1"}, ISIN: bond, Quantity: 100,
+		Currency: "USD", Amount: 1_00, Record: midnight.UnixMilli(), Schedule: instruction.Schedule{Due: midnight.Add(time.Minute).UnixMilli()}})
+	for _, o.now = range []time.Time{midnight, midnight.Add(time.Minute)} {
+		o.settle()
+	}
+	o.expectLast("sese.032 CLAI\nsese.032 CLAI\nsemt.017\nsemt.002 1000\nsese.025 0\nsese.025 0")
+	last := len(o.received)
+	o.expectIn(last-4, "RECE.*<SfkpgAcct><Id>1<.*>50.00</Amt><CdtDbtInd>DBIT")
+	o.expectIn(last-1, "<AcctSvcrTxId>[0-9]+<", "</AcctOwnr><SfkpgAcct><Id>B<.*>50.00</Amt><CdtDbtInd>CRDT")
+	o.expectIn(last, "<AcctSvcrTxId>[0-9]+D<", "</AcctOwnr><SfkpgAcct><Id>1<.*>50.00</Amt><CdtDbtInd>DBIT")
+	o.validate()
+}

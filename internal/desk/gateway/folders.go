@@ -50,6 +50,8 @@ type output struct {
 	encode func() []byte
 	// aliases are further names for the same file.
 	aliases []string
+	// sameAs, if it is set, names a proof with the same contents that was staged or filed earlier.
+	sameAs string
 }
 
 var unusualCharacters = regexp.MustCompile(`[^A-Za-z0-9_.-]`)
@@ -214,7 +216,8 @@ func (f folders) readMessage(name string) ([]byte, error) {
 // stage writes files durably. start runs each writer.
 func (f folders) stage(files []output, start func(func())) error {
 	const maxOpen = 512
-	for some := range slices.Chunk(files, maxOpen) {
+	isKnown := func(file output) bool { return file.sameAs != "" }
+	for some := range slices.Chunk(slices.DeleteFunc(slices.Clone(files), isKnown), maxOpen) {
 		if err := f.writeAll(some, start); err != nil {
 			return err
 		}
@@ -234,14 +237,22 @@ func (f folders) stage(files []output, start func(func())) error {
 type linker interface{ Link(from, to string) error }
 
 // addAliases links to a staged file, since a day's statements may be thousands, and their one proof megabytes. Where the
-// file system has no links, or no more for that file, it writes the file again.
+// file system has no links, or no more for that file, or the file has been taken away, it writes the file again.
 func (f folders) addAliases(file output, start func(func())) error {
 	links, canLink := f.fs.(linker)
-	for _, alias := range file.aliases {
-		if canLink && links.Link(f.path(stagedFolder, file.name), f.path(stagedFolder, alias)) == nil {
+	names, original := file.aliases, file.name
+	if file.sameAs != "" {
+		names, original = append([]string{file.name}, names...), file.sameAs
+	}
+	for _, name := range names {
+		isLinkedFrom := func(folder string) bool {
+			return links.Link(f.path(folder, original), f.path(stagedFolder, name)) == nil
+		}
+		if canLink && (isLinkedFrom(stagedFolder) || isLinkedFrom(receiptsFolder)) {
+			original = name
 			continue
 		}
-		file.name = alias
+		file.name, original = name, name
 		if err := f.writeAll([]output{file}, start); err != nil {
 			return err
 		}

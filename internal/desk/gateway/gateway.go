@@ -151,6 +151,8 @@ type Gateway struct {
 	read    []string
 	drawing drawing
 	lateDay *lateDay
+	draft   *draft
+	filed   filedProof
 
 	rejections int
 	condition  atomic.Pointer[condition]

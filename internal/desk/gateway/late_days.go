@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"sync/atomic"
 	"time"
 
@@ -22,9 +21,10 @@ type lateDay struct {
 type olderProof struct {
 	statement *receipt.Statement
 	since     []receipt.FeedOutcome
-	// at is when the history had been read as far.
-	at  time.Time
-	err error
+	units     unitsCheck
+	// positions are worked forward from those.
+	positions *receipt.Statement
+	err       error
 }
 
 func (g *Gateway) closeLateDay() {
@@ -35,16 +35,19 @@ func (g *Gateway) closeLateDay() {
 	day, owed := g.lateDay, g.Queries.rows[serial]
 	switch older := day.result.Load(); {
 	case owed == nil, g.Progress.lacksCash():
-	case !day.started && g.now().Sub(day.since).Abs() >= checkpointPatience:
+	case !day.started && g.draft == nil && g.now().Sub(day.since).Abs() >= checkpointPatience:
 		g.askForOlderProof(day, owed.AtLeast)
 	case older == nil:
 	case older.err != nil:
 		g.lateDay = nil
 	case max(older.statement.Height, owed.AtLeast) < g.Progress.Cursor.Height:
-		if older.at = cmp.Or(older.at, g.now()); !g.knowsUnitsOf(older.statement.Positions, older.at) {
+		if !g.knowsUnitsOf(older.statement.Positions, &older.units) {
 			return
 		}
-		if g.closeDays(owed.Clock, g.workForward(older, owed.AtLeast), older.statement) {
+		if older.positions == nil {
+			older.positions = g.workForward(older, owed.AtLeast)
+		}
+		if g.closeDays(owed.Clock, older.positions, older.statement) {
 			g.Queries.set(serial, nil)
 		}
 		for serial, other := range g.Queries.rows { // The postings that older positions would need are gone.

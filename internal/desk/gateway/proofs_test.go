@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/desk/iso20022"
+	"github.com/tidewater-clearing/tidewater/internal/testkit"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
@@ -60,5 +62,49 @@ func TestTheReceiptsOfAnAcceptanceAndACancellationAreFiled(t *testing.T) {
 	}
 	if slices.Sort(filed); strings.Join(filed, " ") != "status.cancel.json status.sale.json status.sale.json" {
 		t.Errorf("it has filed %v beside\n%s", filed, o.summary())
+	}
+}
+
+func TestADaysProofIsFiledOnceHoweverManyTurnsItsStatementsTake(t *testing.T) {
+	testkit.Slow(t)
+	const accounts = maxStated/entriesPerFile + 9
+	o := newOffice(t, sharedDisk{}, t.TempDir())
+	defer o.gateway.Close()
+	o.gateway.Network, o.now = manyAccounts{o.network, accounts}, midnight
+	o.run(3)
+	o.now = o.now.Add(checkpointPatience)
+	o.settle()
+	names := must.Get(o.fs.List(o.root + "/receipts"))
+	first := must.Get(os.Stat(o.root + "/receipts/" + names[0]))
+	for _, name := range names {
+		if !os.SameFile(first, must.Get(os.Stat(o.root+"/receipts/"+name))) {
+			t.Fatalf("%s is a further copy", name)
+		}
+	}
+	if len(names) != 2*(accounts+1)+1 {
+		t.Errorf("it has filed %d proofs", len(names))
+	}
+}
+
+func TestAStatementThatIsCutByATurnsEndGoesOnWithItsNextPage(t *testing.T) {
+	d, written := new(draft), 0
+	threePages := func() (pages []iso20022.Reply) {
+		for page := range 3 {
+			if !d.skips(0) {
+				pages = append(pages, iso20022.Reply{Kind: iso20022.Kind(rune('a' + page))})
+			}
+		}
+		return pages
+	}
+	d.bonds, d.stated = []iso20022.Planned{threePages, threePages, threePages}, 4
+	var got string
+	for ; len(d.bonds) > 0 && written < 9; written++ {
+		d.room = 1
+		for _, page := range d.write(&d.bonds) {
+			got += string(page.Kind)
+		}
+	}
+	if got != "bcabc" || written != 5 {
+		t.Errorf("%d turns have written the pages %s", written, got)
 	}
 }

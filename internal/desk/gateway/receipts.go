@@ -156,18 +156,29 @@ func (g *Gateway) keepProof(label string, kind iso20022.Kind, proof json.Marshal
 	}})
 }
 
-// replyWithProof adds statements for the outbox, and files their one proof under the name of each.
-func (g *Gateway) replyWithProof(label string, replies []iso20022.Reply, proof json.Marshaler) {
+// A filedProof is the last name that was given to a proof of positions, which is known by its block.
+type filedProof struct {
+	height, time uint64
+	name         string
+}
+
+// replyWithProof adds statements for the outbox, and files their one proof under the name of each. Those of later turns
+// share the file too.
+func (g *Gateway) replyWithProof(label string, replies []iso20022.Reply, proof *receipt.Statement) {
 	if len(replies) == 0 {
 		return
 	}
 	g.reply(label, replies[0])
 	g.keepProof(label, replies[0].Kind, proof)
 	kept := len(g.replies) - 1
+	if g.filed.height == proof.Height && g.filed.time == proof.Time {
+		g.replies[kept].sameAs = g.filed.name
+	}
 	for _, reply := range replies[1:] {
 		g.reply(label, reply)
 		g.replies[kept].aliases = append(g.replies[kept].aliases, g.nameOfProof(label, reply.Kind))
 	}
+	g.filed = filedProof{proof.Height, proof.Time, g.nameOfProof(label, replies[len(replies)-1].Kind)}
 }
 
 func (g *Gateway) nameOfProof(label string, kind iso20022.Kind) string {

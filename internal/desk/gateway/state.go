@@ -326,7 +326,13 @@ func (t *table[Key, Row]) forget(key Key) {
 
 func (t *table[Key, Row]) keys() []Key    { return slices.Sorted(maps.Keys(t.rows)) }
 func (t *table[Key, Row]) isLoaded() bool { return t.loaded }
-func (t *table[Key, Row]) markSaved()     { clear(t.changed); t.loaded = false }
+
+// markSaved makes a new map, since one that has once been large is slow to go through for ever.
+func (t *table[Key, Row]) markSaved() {
+	if t.loaded = false; len(t.changed) > 0 {
+		t.changed = map[Key]*Row{}
+	}
+}
 
 // inParts marks all rows as changed, a few at a time, and yields after each few. The caller must save those.
 func (t *table[Key, Row]) inParts(yield func() bool) {

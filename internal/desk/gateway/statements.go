@@ -52,9 +52,8 @@ type drawn struct {
 	unposted []receipt.FeedOutcome
 	// heightBefore is that of the member's last outcome before those.
 	heightBefore uint64
-	// at is when the history had been read as far.
-	at  time.Time
-	err error
+	units        unitsCheck
+	err          error
 }
 
 // post notes what an outcome did to the member's accounts, and gives notice of each movement of cash.
@@ -165,7 +164,7 @@ func (g *Gateway) writeStatements() {
 	if result == nil || result.err == nil && result.statement.Height >= g.Progress.Cursor.Height {
 		return
 	}
-	if result.at = cmp.Or(result.at, g.now()); result.err == nil && !g.knowsUnitsOf(result.statement.Positions, result.at) {
+	if result.err == nil && !g.knowsUnitsOf(result.statement.Positions, &result.units) {
 		return
 	}
 	if result.unposted != nil && g.Progress.lacksCash() {
@@ -287,23 +286,16 @@ func (g *Gateway) closeDays(clock int64, positions, proof *receipt.Statement) (f
 	g.drawing.period = nil
 	room := maxStated
 	for day, end := g.dayToClose(); end <= clock; day, end = g.dayToClose() {
-		period, pages := g.periodUntil(end-1, day.String(), positions), 0
-		period.Skips = func(entries int) bool {
-			if pages++; pages <= g.Progress.Stated || room <= 0 {
-				return true
-			}
-			g.Progress.Stated, room = pages, room-entriesPerFile-entries
-			return false
+		if g.draft == nil {
+			g.draft = newDraft(g.desk, g.periodUntil(end-1, day.String(), positions), g.Progress.CashKeptFrom, proof)
 		}
-		statements := func(kind iso20022.Kind) []iso20022.Reply {
-			return g.desk.Statements(iso20022.Query{Report: kind}, new(iso20022.Message), period)
+		d := g.draft
+		d.stated, d.room = g.Progress.Stated, room
+		if g.replyWithProof("", d.write(&d.bonds), d.proof); d.hasBonds {
+			d.room = g.keepPostingsReceipts(d.room)
 		}
-		if g.replyWithProof("", append(statements(iso20022.PostingReport), statements(iso20022.HoldingsReport)...), proof); pages > 0 {
-			room = g.keepPostingsReceipts(room)
-		}
-		if period.From = max(period.From, g.Progress.CashKeptFrom); period.From < end {
-			g.replyWithProof("", g.desk.CashStatements(period), proof)
-		}
+		g.replyWithProof("", d.write(&d.cash), d.proof)
+		g.Progress.Stated, room = d.stated, d.room
 		if room <= 0 {
 			return false
 		}
@@ -327,7 +319,7 @@ func (g *Gateway) keepPostingsReceipts(room int) int {
 
 // startPeriod begins the period of the next day's statement. It forgets the postings from before that period.
 func (g *Gateway) startPeriod(start int64) {
-	g.Progress.PeriodStart, g.Progress.Stated, g.Progress.Filed = start, 0, 0
+	g.Progress.PeriodStart, g.Progress.Stated, g.Progress.Filed, g.draft = start, 0, 0, nil
 	for serial, p := range g.Postings.rows {
 		if p.Time < start {
 			g.Postings.set(serial, nil)

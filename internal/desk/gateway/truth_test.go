@@ -219,3 +219,23 @@ func TestADeniedReleaseWithoutAnIDDoesNotBlockTheFirstTrueOne(t *testing.T) {
 	o.sendAndSettle("again", o.release("S"))
 	o.expectLast("sese.031.true Cmpltd\nsese.031.again REFE")
 }
+
+func TestAnAcceptanceAheadOfTheFirstPartHasTheWholeTrade(t *testing.T) {
+	o := inMemory(t)
+	o.offerAndSettle(o.purchase("P", 1500))
+	o.sendAndSettle("a", o.sale("S", "500.00", "1500", "NPAR", "PART"))
+	o.expect("sese.028\nsese.024.a Mtchd\nsese.025.a 1000\nsese.024.a Mtchd PART LACK")
+	o.expectIn(2, "AckdAccptd.*<FaceAmt>1500<.*>501.25<")
+	o.expectIn(4, "<FaceAmt>500<")
+}
+
+func TestAnAllegementGivesNoSettlementDateThatItsSideLacks(t *testing.T) {
+	o := inMemory(t)
+	undated := o.purchase("P", 500)
+	undated.Schedule.Due = 0
+	o.offerAndSettle(undated)
+	o.sendAndSettle("a", o.sale("S"))
+	o.expectIn(1, "<SttlmDt><DtCd><Prtry><Id>NONE<")
+	o.expectIn(2, "DDAT.*has no settlement date")
+	o.validate()
+}

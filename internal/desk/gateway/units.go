@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -118,12 +119,21 @@ func (g *Gateway) learnNextUnit(outcomes []receipt.FeedOutcome) (trouble error) 
 	return trouble
 }
 
-// knowsUnitsOf reports whether some positions can be stated, with the postings. A unit that was recent when they had been
-// drawn serves to the end, since it may take longer than unitLife to learn or to state them all.
-func (g *Gateway) knowsUnitsOf(positions []receipt.Position, drawnAt time.Time) bool {
+// A unitsCheck is the search for the units of one list of positions. A unit that was recent when it began serves to the end,
+// since it may take longer than unitLife to learn or to state them all.
+type unitsCheck struct {
+	began  time.Time
+	isDone bool
+}
+
+// knowsUnitsOf reports whether some positions can be stated, with the postings.
+func (g *Gateway) knowsUnitsOf(positions []receipt.Position, check *unitsCheck) bool {
+	if check.began = cmp.Or(check.began, g.now()); check.isDone {
+		return true
+	}
 	knowsAll := true
 	learn := func(asset string) {
-		if read, has := g.units.read[asset]; !has || drawnAt.Sub(read.readAt) >= unitLife {
+		if read, has := g.units.read[asset]; !has || check.began.Sub(read.readAt) >= unitLife {
 			knowsAll = g.learnUnit(asset) == nil && knowsAll
 		}
 	}
@@ -133,6 +143,7 @@ func (g *Gateway) knowsUnitsOf(positions []receipt.Position, drawnAt time.Time) 
 	for _, p := range g.Postings.rows {
 		learn(p.Asset)
 	}
+	check.isDone = knowsAll
 	return knowsAll
 }
 

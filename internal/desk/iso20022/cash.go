@@ -22,7 +22,10 @@ func (d *Desk) NotifyCash(postings []Posting, source *Message) (replies []Reply)
 }
 
 // CashStatements returns a camt.053 for each currency that an account has held or moved in a period.
-func (d *Desk) CashStatements(period *Period) (replies []Reply) {
+func (d *Desk) CashStatements(period *Period) []Reply { return writeAll(d.PlanCashStatements(period)) }
+
+// PlanCashStatements is CashStatements for a caller that writes a few at a time.
+func (d *Desk) PlanCashStatements(period *Period) (plan []Planned) {
 	closing, entries := period.closingBalances(isCurrency), map[holding][]Posting{}
 	for _, p := range period.Postings {
 		if book := (holding{p.Account, p.Asset}); p.IsCash() {
@@ -33,9 +36,9 @@ func (d *Desk) CashStatements(period *Period) (replies []Reply) {
 	for _, book := range slices.SortedFunc(maps.Keys(closing), func(a, b holding) int {
 		return cmp.Or(cmp.Compare(a.account, b.account), cmp.Compare(a.asset, b.asset))
 	}) {
-		replies = append(replies, d.cashStatement(period, book, entries[book], closing[book])...)
+		plan = append(plan, func() []Reply { return d.cashStatement(period, book, entries[book], closing[book]) })
 	}
-	return replies
+	return plan
 }
 
 // cashStatement works the opening balance back from the closing one. Where a page breaks off, its balance is intermediate.

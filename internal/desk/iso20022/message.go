@@ -176,7 +176,9 @@ type Reply struct {
 	Kind Kind
 
 	restricted bool
-	body       []*element
+	// isSecondSide is set for the payer's reply about a claim between own accounts.
+	isSecondSide bool
+	body         []*element
 	// cause is the message that is answered.
 	cause *Message
 }

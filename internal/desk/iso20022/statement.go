@@ -117,7 +117,22 @@ type report struct {
 
 // Statements answers a query with one statement for each account that it asks about. If it asks about all accounts,
 // those with bonds or postings get a statement, or failing any, those with cash. The source is the zero Message at the end of a day.
-func (d *Desk) Statements(query Query, source *Message, period *Period) (replies []Reply) {
+func (d *Desk) Statements(query Query, source *Message, period *Period) []Reply {
+	return writeAll(d.PlanStatements(query, source, period))
+}
+
+// A Planned is one account's statement. It makes its pages when it is called, and may be called again.
+type Planned func() []Reply
+
+func writeAll(plan []Planned) (replies []Reply) {
+	for _, write := range plan {
+		replies = append(replies, write()...)
+	}
+	return replies
+}
+
+// PlanStatements is Statements for a caller that writes a few at a time.
+func (d *Desk) PlanStatements(query Query, source *Message, period *Period) (plan []Planned) {
 	reports := map[string]*report{}
 	of := func(account string) *report {
 		if reports[account] == nil {
@@ -147,12 +162,12 @@ func (d *Desk) Statements(query Query, source *Message, period *Period) (replies
 	}
 	for _, account := range accounts {
 		if query.Report == HoldingsReport {
-			replies = append(replies, of(account).holdings()...)
+			plan = append(plan, of(account).holdings)
 		} else {
-			replies = append(replies, of(account).movements()...)
+			plan = append(plan, of(account).movements)
 		}
 	}
-	return replies
+	return plan
 }
 
 // pages cuts a list into pages. An empty list gives one empty page.

@@ -30,20 +30,37 @@ type Background struct {
 // Report returns the replies for a receipt of a trade in securities. The source is the message that gave rise to the
 // trade, or the zero Message.
 func (d *Desk) Report(r *receipt.Receipt, source *Message, background Background) []Reply {
+	replies := d.reportSide(r, source, background, false)
+	if in := &r.Instruction; in.Kind == instruction.Claim && in.From.Member == in.To.Member { // One outcome is for both accounts.
+		for _, reply := range d.reportSide(r, source, background, true) {
+			reply.isSecondSide = true
+			replies = append(replies, reply)
+		}
+	}
+	return replies
+}
+
+// reportSide reports to the owner's side. Where a claim has two, that is the one that is paid, unless toPayer is set.
+func (d *Desk) reportSide(r *receipt.Receipt, source *Message, background Background, toPayer bool) []Reply {
+	shown := func(in *instruction.Instruction) *trade {
+		t := d.trade(in, source)
+		t.receives = t.receives || toPayer
+		return t
+	}
 	previous := background.Previous
 	if background.SellersAmount != 0 {
 		r = new(*r)
 		r.Instruction.Amount = background.SellersAmount
 	}
 	if r.Instruction.Kind == instruction.Claim && previous == 0 && !r.Outcome.Ended() {
-		return []Reply{d.trade(&asPayment(r).Instruction, source).announceClaim(r, background.ClosesRepo)}
+		return []Reply{shown(&asPayment(r).Instruction).announceClaim(r, background.ClosesRepo)}
 	} else if isProceedsOfLock(&r.Instruction) && previous == 0 { // It settles at once, and nothing else would name its trade.
 		background.Previous = instruction.AwaitingLink
 		return append([]Reply{d.trade(&asPayment(r).Instruction, source).announceClaim(r, false)}, d.Report(r, source, background)...)
 	} else if r.Instruction.Kind == instruction.Claim {
 		r, previous = asPayment(r), instruction.AwaitingLink
 	}
-	t := d.trade(&r.Instruction, source)
+	t := shown(&r.Instruction)
 	if t.isModified = background.Modified; r.Progress.Closing {
 		r = statement.AsLeg(r)
 		t = t.closingLeg(&r.Instruction)
@@ -71,7 +88,7 @@ func (d *Desk) Report(r *receipt.Receipt, source *Message, background Background
 		}
 		return []Reply{t.advise(r, reasons("PrcgSts/Canc", cmp.Or(cancellations[r.Outcome], ended)))}
 	case r.Outcome == instruction.PartlySettled && previous == 0:
-		return []Reply{t.advise(r, accepted, matched()), t.confirm(r), t.advise(r, matched(), t.pending(r))}
+		return []Reply{t.advise(beforeItsPart(r), accepted, matched()), t.confirm(r), t.advise(r, matched(), t.pending(r))}
 	case r.Outcome == instruction.PartlySettled:
 		return []Reply{t.confirm(r), t.advise(r, matched(), t.pending(r))}
 	case r.Outcome == instruction.Unmatched:
@@ -263,6 +280,14 @@ func stillToSettle(r *receipt.Receipt) instruction.Movement {
 	return instruction.Movement{Quantity: in.Quantity - total.Quantity, Amount: in.Amount - min(in.Amount, total.Amount)}
 }
 
+// beforeItsPart is for an advice that is sent ahead of the confirmation of the first part.
+func beforeItsPart(r *receipt.Receipt) *receipt.Receipt {
+	before, moved := *r, r.Moved()
+	before.Progress.Total.Quantity -= moved.Quantity
+	before.Progress.Total.Amount -= moved.Amount
+	return &before
+}
+
 // partOf says whether a confirmation is of a part, and whether of the last.
 func partOf(r *receipt.Receipt) *element {
 	return cmp.Or(when(r.Outcome != instruction.Settled, leaf("PrtlSttlm", "PAIN")), when(r.Progress.Total.Quantity > r.Moved().Quantity, leaf("PrtlSttlm", "PARC")))
@@ -308,12 +333,13 @@ func (t *trade) cashAccountUsed(r *receipt.Receipt) *element {
 }
 
 // OfOutcome gives a confirmation the number of its outcome in the owner's history, as its AcctSvcrTxId. Any gateway gives
-// the same, so a back office can tell by it which it has booked. Other replies stay as they are.
+// the same, so a back office can tell by it which it has booked. The debit of a claim between own accounts adds a
+// letter, or it would pass for a repeat of the credit. Other replies stay as they are.
 func (r Reply) OfOutcome(number uint64) Reply {
 	if r.Kind.IsConfirmation() {
 		ids := r.body[0].children
 		at := 1 + slices.Index(ids, r.body[0].at("AcctOwnrTxId"))
-		r.body = join(list(group(r.body[0].name, join(ids[:at], list(leaf("AcctSvcrTxId", strconv.FormatUint(number, 10))), ids[at:])...)), r.body[1:])
+		r.body = join(list(group(r.body[0].name, join(ids[:at], list(leaf("AcctSvcrTxId", strconv.FormatUint(number, 10)+pick(r.isSecondSide, "D", ""))), ids[at:])...)), r.body[1:])
 	}
 	return r
 }
@@ -340,11 +366,19 @@ func (d *Desk) Allege(r *receipt.Receipt) Reply {
 	return ours.reply(Allegement, append(list(
 		leaf("TxId", fmt.Sprintf("%.16x", r.Instruction.RefKey())),
 		group("SttlmTpAndAddtlParams", append(theirs.direction(), ours.commonReference())...),
-		group("TradDtls", ours.tradeDate(), ours.settlementDate(int64(r.Time))),
+		group("TradDtls", ours.tradeDate(), ours.dateToMatch()),
 		ours.instrument(),
 		group("QtyAndAcctDtls", join(list(ours.quantity("SttlmQty", ours.in.Quantity)), ours.account())...),
 		theirs.financingDetails(),
 		group("SttlmParams", leaf("HldInd", strconv.FormatBool(r.Progress.Held != 0)), ours.transactionType(),
 			leaf("PrtlSttlmInd", pick(ours.in.Schedule.Partial, "PART", "NPAR"))),
 		ours.chain(deliverers), ours.chain(receivers)), theirs.allegedPayment()...)...)
+}
+
+// dateToMatch gives the settlement date that the other side must have. The element is mandatory, so for none it has a code.
+func (t *trade) dateToMatch() *element {
+	if t.in.Schedule.Due == 0 {
+		return group("SttlmDt/DtCd/Prtry", leaf("Id", "NONE"), leaf("Issr", memberScheme))
+	}
+	return t.dueDate("SttlmDt", t.in.Schedule.Due)
 }

@@ -21,6 +21,10 @@ func (d *Desk) whyUnmatched(in *instruction.Instruction) (why Faults) {
 		return fault("CMIS", "The other side has no instruction with the same terms.")
 	}
 	for _, term := range miss.Differs {
+		if term == nearmiss.SettlementDate && miss.Schedule.Due == 0 {
+			why = append(why, fault(mismatchCodes[term], "The other side's nearest instruction is %s, which has no settlement date. Have it sent again with one, or match it by a command.", miss.Ref)...)
+			continue
+		}
 		why = append(why, fault(mismatchCodes[term], "The other side's nearest instruction is %s, which has another %s.", miss.Ref, term)...)
 	}
 	return why
