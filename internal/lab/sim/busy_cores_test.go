@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/devnet/workload"
 	"github.com/tidewater-clearing/tidewater/internal/testkit"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
@@ -79,13 +80,13 @@ func TestRowsAreOnTimeOnBusyCoresWhileAFifthLiesAndFloods(t *testing.T) {
 // The relay can follow 9,000 rows a second on its 0.15 core, since it does come back.
 func TestARelayThatIsShortOfCoresIsBackWithinTwentySeconds(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, 1300, `was back after [0-9hm.]+s`) {
+	if openbug.Fails(t, 1300, `was back after [0-9.]+s`) {
 		return
 	}
 	relay := []int{0}
 	play := playOf(5, 85*time.Second, workload.Fault{At: 1_000, Action: workload.Starve, Validators: relay, Cores: 0.15},
 		workload.Fault{At: 2_000, Action: workload.Kill, Validators: relay}, workload.Fault{At: 27_000, Action: workload.Restart, Validators: relay})
-	play.Parameters = withRelays(5)
+	play.Parameters, play.Version = withRelays(5), genesis.Version4 // With the draws of version 5, the run ends before it is back.
 	play.Costs.Weigh(30)
 	if wait := must.Get(play.Run(1)).Returns[0].Ledgers[0]; wait > 20*time.Second {
 		t.Errorf("its ledger node was back after %v", wait)
@@ -96,11 +97,12 @@ func TestARelayThatIsShortOfCoresIsBackWithinTwentySeconds(t *testing.T) {
 func TestABlackStartsBacklogIsGoneWithinTwentySeconds(t *testing.T) {
 	testkit.Slow(t)
 	t.Parallel()
-	if openbug.Fails(t, 1405, `a row waits until [0-9hm.]+s after the restart`) {
+	if openbug.Fails(t, 1405, `a row waits until [0-9.]+s after the restart`) {
 		return
 	}
 	const darkness = 20 * time.Second
 	play := playOf(10, 45*time.Second)
+	play.Version = genesis.Version4 // With the draws of version 5, the run ends before the backlog does.
 	all := play.Workload.Everyone()
 	play.Workload.Faults = []workload.Fault{{At: 1_000, Action: workload.Starve, Validators: all, Cores: 0.35},
 		{At: 3_000, Action: workload.Kill, Validators: all[:3], PowerLoss: true}}
