@@ -59,7 +59,8 @@ func (o outcome) time(name string) int64 {
 
 // isUntried reports whether an outcome comes before the rules of its kind.
 func (o outcome) isUntried() bool {
-	return slices.Contains([]string{"awaiting its turn", "awaiting approval", "too many open instructions", expired}, o.said())
+	lacksRoom := o.said() == "too many open instructions" && o.is("kind", "RELEASE", "MODIFY", "CANCEL", "START_PAYMENT", "UNLOCK") // A hold needs none.
+	return lacksRoom || slices.Contains([]string{"awaiting its turn", "awaiting approval", expired}, o.said())
 }
 
 func (o outcome) String() string {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/rule"
 )
 
 // This file is the links of docs/specification/collateral.md.
@@ -359,7 +360,9 @@ func (n *Ledger) tellLinkedTrades() {
 			n.tidings = n.tidings[1:]
 		case len(with) > 0 && n.isDebt(t),
 			len(with) > 0 && t.agreed() == instruction.BothSides && t.step != instruction.Unmatched && !t.isOneMembers() && !slices.Contains(t.with, tie{name: news.about}):
-			t.loseLinksBack(news.about)
+			if t.loseLinksBack(news.about); rule.NoReleaseLiftsALaterHold.HoldsIn(n.protocol) {
+				t.unlinkedAt = n.now
+			}
 			n.step(t, instruction.OnHold)
 		case !news.settled:
 			n.step(t, instruction.LinkFailed)

@@ -48,12 +48,18 @@ func (n *Ledger) request(in instruction.Instruction) instruction.Outcome {
 	if in.Kind == instruction.Modify {
 		return n.modify(t, in, sides)
 	}
+	if in.Kind == instruction.Release && t.unlinkedAt != 0 && in.SignedAt() <= t.unlinkedAt {
+		return instruction.Cancelled
+	}
 	if refusal := t.remember(in, sides); refusal != 0 {
 		return refusal
 	}
 	held := t.progress.Held &^ sides
 	if in.Kind == instruction.Hold {
 		held |= sides
+	}
+	if held == 0 {
+		t.unlinkedAt = 0
 	}
 	released, wasClosing := t.progress.Held&^held, t.progress.Closing
 	if t.releasedWithinLimits &^= released; n.hasLimits(signersOf(in)[0]) && n.protocol >= 3 {

@@ -12,6 +12,8 @@ type trade struct {
 	number int
 	// openedIn is the time of the block in which a repo opened.
 	openedIn int64
+	// unlinkedAt is when a failed link put it on hold, while that lasts.
+	unlinkedAt int64
 	// sides has the deliverer's first.
 	sides []instruction.Instruction
 	// request is a CANCEL that waits for the other side's.

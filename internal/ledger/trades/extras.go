@@ -19,6 +19,8 @@ type extras struct {
 	matchedTimes int64
 	// openedIn is the time of the block that told of a repo's opening, or zero in protocol version 2.
 	openedIn int64
+	// unlinkedAt is the time as of which a failed link has put it on hold, or zero once no side is held.
+	unlinkedAt int64
 	// claims are the latest market claims that it has raised. Some may have ended. See exemptFromUnreached too.
 	claims []instruction.RefKey
 	// claimed is how much of its quantity, at par, all its claims have come to. It stops at one more than there is.
@@ -86,7 +88,7 @@ func encodeExtras(e codec.Encoder, t *trade) {
 	x := t.extra()
 	hasClaims := x.claimed > 0 || len(x.claims) > 0
 	e.Numbers(codec.PackFlags(x.lot != state.Lot{}, len(x.links) > 0, t.closing, t.followed, t.partial, t.sellersCash|t.buyersCash != 0, hasClaims, x.inherited.sides != 0, x.openedIn != 0,
-		x.releasedWithinLimits != 0, len(x.signers) > 0))
+		x.releasedWithinLimits != 0, len(x.signers) > 0, x.unlinkedAt != 0))
 	e.Numbers(uint64(t.wishes.priorities[0]) | uint64(t.wishes.priorities[1])<<2 | uint64(t.wishes.parts)<<4 | uint64(x.holidays)<<6)
 	if t.awaitsTurn() {
 		e.Numbers(codec.PackFlags(x.turn.taken[0], x.turn.taken[1], x.turn.matches, x.turn.isAside))
@@ -113,6 +115,9 @@ func encodeExtras(e codec.Encoder, t *trade) {
 	if x.openedIn != 0 {
 		e.Numbers(uint64(x.openedIn))
 	}
+	if x.unlinkedAt != 0 {
+		e.Numbers(uint64(x.unlinkedAt))
+	}
 	if x.releasedWithinLimits != 0 {
 		e.Numbers(uint64(x.releasedWithinLimits))
 	}
@@ -132,8 +137,8 @@ func encodeExtras(e codec.Encoder, t *trade) {
 }
 
 func decodeExtras(d *registerDecoder, t *trade) {
-	var hasLot, hasLinks, closing, sharesCash, hasClaims, inherits, hasOpenedIn, wasReleased, hasSigners bool
-	d.Flags(&hasLot, &hasLinks, &closing, &t.followed, &t.partial, &sharesCash, &hasClaims, &inherits, &hasOpenedIn, &wasReleased, &hasSigners)
+	var hasLot, hasLinks, closing, sharesCash, hasClaims, inherits, hasOpenedIn, wasReleased, hasSigners, wasUnlinked bool
+	d.Flags(&hasLot, &hasLinks, &closing, &t.followed, &t.partial, &sharesCash, &hasClaims, &inherits, &hasOpenedIn, &wasReleased, &hasSigners, &wasUnlinked)
 	asked := d.Number()
 	t.wishes = wishes{[2]instruction.Priority{instruction.Priority(asked & 3), instruction.Priority(asked >> 2 & 3)}, instruction.Sides(asked >> 4 & 3)}
 	if holidays := asked >> 6; holidays > state.MaxAddedHolidays {
@@ -174,6 +179,9 @@ func decodeExtras(d *registerDecoder, t *trade) {
 	}
 	if hasOpenedIn {
 		t.ownExtras().openedIn = int64(d.Number())
+	}
+	if wasUnlinked {
+		t.ownExtras().unlinkedAt = int64(d.Number())
 	}
 	if wasReleased {
 		t.ownExtras().releasedWithinLimits = instruction.Sides(d.Number())

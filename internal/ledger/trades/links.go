@@ -11,6 +11,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledger/codec"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/hashtable"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/rule"
 )
 
 // A link names a ref, which need not have been used yet. A trade stays parked for as long as one of its links names no
@@ -277,6 +278,9 @@ func (x *Run) followFailure(old *trade, failed link) {
 	if mayEnd && (failed.after || !x.outlastsObstacles(old)) {
 		x.end(old, instruction.LinkFailed)
 		return
+	}
+	if rule.NoReleaseLiftsALaterHold.HoldsIn(x.Protocol) {
+		t.ownExtras().unlinkedAt = x.Now
 	}
 	t.leaveQueue()
 	t.step = instruction.OnHold

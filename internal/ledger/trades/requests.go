@@ -41,6 +41,10 @@ func (x *Run) setHeld(p *state.Prepared) instruction.Outcome {
 	if sides == 0 {
 		return instruction.NotOpen
 	}
+	unlinkedAt := old.extra().unlinkedAt
+	if p.Kind == instruction.Release && unlinkedAt != 0 && p.SignedAt() <= unlinkedAt {
+		return instruction.Cancelled // Its signer meant the trade to settle with its partner.
+	}
 	marked, answer := old.extra().marks.after(&p.Instruction, sides)
 	if answer != instruction.Settled {
 		return answer
@@ -50,6 +54,9 @@ func (x *Run) setHeld(p *state.Prepared) instruction.Outcome {
 	t.held &^= sides
 	if p.Kind == instruction.Hold {
 		t.held |= sides
+	}
+	if t.held == 0 && unlinkedAt != 0 {
+		t.ownExtras().unlinkedAt = 0
 	}
 	released, signer := old.held&^t.held, p.Signatures[0]
 	hasLimits := x.rest.HasLimits(signer.Member, signer.KeyVersion)
@@ -142,6 +149,9 @@ func (x *Run) disown(old *trade, revoked instruction.Sides) {
 	if !old.isAgreedByTwo() && !x.outlastsObstacles(old) && (!old.matched || x.Protocol < 3) {
 		x.end(old, instruction.Cancelled)
 		return
+	}
+	if rule.NoReleaseLiftsALaterHold.HoldsIn(x.Protocol) {
+		x.cancelReleasesBeforeRevocation(old)
 	}
 	if old.isLocked() {
 		x.holdLock(old, revoked)

@@ -156,18 +156,33 @@ func (x *Run) overtake(p *state.Prepared, body []byte, lot state.Lot) instructio
 		return outcome
 	}
 	for target := range x.register.Synonyms(&p.Instruction) {
-		for first := releaseKey(sender, target, 0); ; {
-			key, found := x.queues.awaited.releases.Seek(first)
-			if !found || [3]uint64(key[:]) != [3]uint64(first[:]) {
-				break
-			}
-			release := x.register.trade(key[3])
-			x.replace(release, nil)
-			x.EmitFor(new(release.sides[0]), instruction.Cancelled, nil)
-			x.NoteEnding(release.sides[0].Newest.Key, false)
-		}
+		x.cancelWaitingReleases(sender, target, func(*trade) bool { return true })
 	}
 	return outcome
+}
+
+// cancelWaitingReleases ends a member's releases under one ref, oldest first, for as long as they have been overtaken.
+func (x *Run) cancelWaitingReleases(member uint32, target instruction.RefKey, isOvertaken func(release *trade) bool) {
+	for first := releaseKey(member, target, 0); ; {
+		key, found := x.queues.awaited.releases.Seek(first)
+		if !found || [3]uint64(key[:]) != [3]uint64(first[:]) || !isOvertaken(x.register.trade(key[3])) {
+			return
+		}
+		release := x.register.trade(key[3])
+		x.replace(release, nil)
+		x.EmitFor(new(release.sides[0]), instruction.Cancelled, nil)
+		x.NoteEnding(release.sides[0].Newest.Key, false)
+	}
+}
+
+// cancelReleasesBeforeRevocation is for a trade that is being disowned. That forgets a Cancel of the revoked key's, so it
+// could be too late to tell at the releases' turn.
+func (x *Run) cancelReleasesBeforeRevocation(t *trade) {
+	for _, member := range t.members {
+		for _, side := range t.instructions() {
+			x.cancelWaitingReleases(member, side.Newest.Key, x.isOvertakenByRevocation)
+		}
+	}
 }
 
 // isOvertakenByRevocation reports whether a release's target has been revoked while the release waited. That has put it on hold.

@@ -32,8 +32,8 @@ const HeldLocksMayEnd Rule = 5
 // releases could have a run begin again for ever.
 const OnlyAHoldOvertakes Rule = 5
 
-// NoReleaseLiftsALaterHold cancels a waiting release once a revocation, or a hold without room, has overtaken it. Before, it lifted
-// their hold when its turn or its approval came.
+// NoReleaseLiftsALaterHold cancels a waiting release once a revocation, a failed link or a hold without room has overtaken it. Before,
+// it lifted their hold when its turn or its approval came.
 const NoReleaseLiftsALaterHold Rule = 5
 
 // RevocationsFinishTheirPass lets the pass through a member's trades go on when it revokes another key, and then go round once more.
