@@ -15,7 +15,7 @@ def bond_terms(s: Story) -> None:
     s.do(ISSUER, f"issue --to {s.source} --isin {s.bond} --quantity 90", "below the bond's minimum", "register")
     issue(s, s.source, 950)
     s.do(SELLER, f"transfer {s.bonds} 105", "not a multiple of the bond's unit", "register")
-    s.do(ISSUER, f"register --isin {s.bond} --currency {CASH}", "already registered", "register")
+    s.do(ISSUER, f"register --isin {s.bond} --currency {CASH} --minimum 1 --multiple 1", "already registered", "register")
     credit(s, s.target, PRICE)
     for member in SELLER, BUYER:
         s.instruct(member)

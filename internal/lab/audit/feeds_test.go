@@ -66,6 +66,7 @@ func TestEachLieAboutALockOrADefaultIsCaught(t *testing.T) {
 		{"lock-requests", "kind=START_PAYMENT, outcome=member suspended", "outcome=not permitted"},
 		{"lock-requests", "kind=CANCEL, outcome=the bonds are locked", "outcome=cancellation already requested"},
 		{"lock-requests", "kind=HOLD, outcome=the bonds are locked", "outcome=settled"},
+		{"lock-requests", "kind=HOLD, outcome=the bonds are locked", "outcome=too many open instructions"},
 		{"lock-endings", "kind=UNLOCK, outcome=settled", ""},
 		{"lock-endings", "kind=START_PAYMENT, outcome=settled", ""},
 		{"lock-endings", "kind=DELIVER_FREE, outcome=settled", ""},

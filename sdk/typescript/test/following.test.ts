@@ -45,7 +45,7 @@ class Desk {
       work.weighed++;
       return credible.call(this, speakers);
     };
-    this.client.verifier.verify = (receipt) => {
+    this.client.verifier.verifyCompact = (receipt) => {
       work.verified++;
       const { ref, height, ended }: Standing = JSON.parse(Buffer.from(receipt).toString());
       const proven = { ...sample, instruction: { ...sample.instruction, terms: termsOf(ref) }, block: { ...sample.block, height: BigInt(height) } };
