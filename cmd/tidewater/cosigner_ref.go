@@ -7,7 +7,6 @@ import (
 	"fmt"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/text/unicode/norm"
 
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/genesis"
@@ -34,9 +33,6 @@ func (own cosignerRef) check(signer instruction.Signer, version uint32) error {
 	}
 	if fault, is := errors.AsType[*instruction.FieldError](instruction.CheckCosignerRef(own.ref)); is && own.ref != "" {
 		return fmt.Errorf("%s: %s", own.flag, fault.Problem)
-	}
-	if !norm.NFC.IsNormalString(own.ref) {
-		return fmt.Errorf("%s: %+q is also spelt %+q, which is another ref: give that", own.flag, own.ref, norm.NFC.String(own.ref))
 	}
 	return nil
 }

@@ -79,7 +79,7 @@ func (d *desk) dispatchers() ([]instruction.Signer, error) {
 func (d *desk) run(command *cobra.Command, act func(context.Context, *client.Client) error) error {
 	if flag := command.Flag("receipt"); flag != nil { // Before anything is sent.
 		if err := checkReplaceable(flag.Value.String(), "receipt"); err != nil {
-			return fmt.Errorf("--receipt: %w", err)
+			return unsavedError{fmt.Errorf("--receipt: %w", err)}
 		}
 	}
 	file, err := d.loadGenesis()

@@ -29,6 +29,7 @@ To try it, run "tidewater devnet", or follow docs/tutorial.md.`,
 		newBuildCommand(), newUpgradeCommand(), newRetractCommand(), newSetOperatorsCommand(), newAppointCommand(), newDismissCommand(), newAssignCommand(), newAddHolidayCommand(), newSetCutOffsCommand(), newRestartCommand())
 	addNodeCommands(root)
 	addSharedFlags(root)
+	guardSpellings(root)
 	reportUndecided(root)
 	cli.ReadExactly(root)
 	return root

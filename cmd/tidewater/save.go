@@ -26,7 +26,7 @@ func saveJSON(path string, value any) error {
 // save writes a proof or a draft. It replaces only a file of the same kind, so that a slip costs no key.
 func save(path string, text []byte) error {
 	if err := checkReplaceable(path, kindOfFile(bytes.NewReader(text))); err != nil {
-		return err
+		return unsavedError{err}
 	}
 	if err := durable.WriteFile(path, append(text, '\n')); err != nil {
 		return unsavedError{err}

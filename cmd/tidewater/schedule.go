@@ -44,8 +44,18 @@ func (s *submission) addRepo(command *cobra.Command) {
 }
 
 func (s *submission) addText(command *cobra.Command, flag, field, usage string) {
-	command.Flags().Func(flag, usage, func(value string) error { s.schedule[field] = value; return nil })
+	command.Flags().Var(scheduleText{s, field}, flag, usage)
 }
+
+// A scheduleText is the value of a flag that gives one field of a schedule.
+type scheduleText struct {
+	of    *submission
+	field string
+}
+
+func (t scheduleText) Set(value string) error { t.of.schedule[t.field] = value; return nil }
+func (t scheduleText) String() string         { return t.of.schedule[t.field] }
+func (scheduleText) Type() string             { return "string" }
 
 func (s *submission) addSwitch(command *cobra.Command, flag, field, usage string) {
 	command.Flags().BoolFunc(flag, usage, func(value string) error { s.schedule[field] = value; return nil })

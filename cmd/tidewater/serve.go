@@ -77,7 +77,8 @@ killed at any moment: send the same request again, and nothing settles twice.`,
 	flags.StringVar(&tlsKey, "tls-key", "", "that certificate's key `FILE`")
 	flags.DurationVar(&s.life, "expires-in", client.DefaultLife, "instructions that reach no block by then are expired, and those without dates or waiting lapse then")
 	flags.StringVar(&s.agentURL, "agent-url", "", agentURLUsage)
-	flags.BoolVar(&s.exactRefs, "exact-refs", false, "take any refs: you vouch that your programs never spell one in two ways")
+	flags.BoolVar(&s.exactRefs, "exact-refs", false, "take refs such as 0042: you vouch that your programs never spell one in two ways")
+	s.spelling.addFlag(command)
 	s.addDispatchKey(command)
 	s.addFlags(command)
 	flags.MarkHidden("json")
@@ -92,6 +93,7 @@ type deskService struct {
 	life      time.Duration
 	agentURL  string
 	exactRefs bool
+	spelling  spelling
 	signers   []instruction.Signer
 	client    *client.Client
 }
@@ -144,6 +146,9 @@ func (s *deskService) submit(x *service.Exchange) error {
 		return fmt.Errorf("nothing was sent: %w", err)
 	} else if err != nil {
 		return service.Invalid(fmt.Errorf("nothing was sent, since the list has faults:\n%w", err))
+	}
+	if err := s.spelling.checkLines(lines); err != nil {
+		return service.Invalid(fmt.Errorf("nothing was sent this time: %w", err))
 	}
 	if err := bulk.CheckRefs(lines); err != nil && !s.exactRefs {
 		return service.Invalid(fmt.Errorf("nothing was sent this time, since refs could come again in another spelling, as 42 for 0042:\n%w\n%s", err, adviceOnServedRefs))
@@ -220,6 +225,9 @@ func (s *deskService) status(ctx context.Context, x *service.Exchange) error {
 	ref := x.Query.Get("ref")
 	if !utf8.ValidString(ref) || ref == "" || utf8.RuneCountInString(ref) > instruction.MaxRefLength {
 		return service.Invalid(fmt.Errorf("ref: must have 1 to %d characters", instruction.MaxRefLength))
+	}
+	if err := s.spelling.check("ref", ref); err != nil {
+		return service.Invalid(err)
 	}
 	status, err := s.client.Status(ctx, s.signers[0], ref)
 	if err != nil {

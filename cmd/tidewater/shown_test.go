@@ -100,11 +100,11 @@ func TestARefInItsOtherUnicodeFormIsNotPaidAgain(t *testing.T) {
 	expect(transfer+decomposed, "", "is also spelt")
 	expect("transfer --key 1.key --key 2.key --ref D --cosigner-ref "+decomposed+trade, "", "is also spelt")
 	c := startService(t, ".", "--key 1.key")
-	for _, ref := range []string{decomposed, "0042"} {
-		c.expect("/v1/instructions", "["+jsonTransfer(ref, `,"quantity":5`)+"]", 400, "--exact-refs")
+	for ref, flag := range map[string]string{decomposed: "--uncomposed-refs", "0042": "--exact-refs"} {
+		c.expect("/v1/instructions", "["+jsonTransfer(ref, `,"quantity":5`)+"]", 400, flag)
 	}
 	expect("positions --key 2.key", "1000000005", "")
-	expect(transfer+decomposed+" --exact-refs", "outcome settled", "")
+	expect(transfer+decomposed+" --uncomposed-refs", "outcome settled", "")
 }
 
 func TestNoListOfADefaultHandsASpreadsheetAFormula(t *testing.T) {

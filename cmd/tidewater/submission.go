@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/text/unicode/norm"
 
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -22,13 +21,12 @@ const refUsage = "your own name for the instruction, of up to 35 characters; eac
 // submission is the flags of every command that builds an instruction from its command line.
 type submission struct {
 	delivery
-	keys      []string
-	ref       string
-	life      time.Duration
-	draft     string
-	signOnly  bool
-	exactRefs bool
-	cosigner  cosignerRef
+	keys     []string
+	ref      string
+	life     time.Duration
+	draft    string
+	signOnly bool
+	cosigner cosignerRef
 	// makesUpRef says that --ref may be left out. Each run is then a new instruction, so that is only for what can neither
 	// move anything nor loosen anything: a repeated release would lift a later hold.
 	makesUpRef bool
@@ -58,7 +56,6 @@ func (s *submission) addFlags(command *cobra.Command) {
 	s.cosigner.flag = "--cosigner-ref"
 	flags.StringVar(&s.cosigner.ref, "cosigner-ref", "", "with --draft or --sign-only, the new `REF` of its own under which each member but the sender signs here")
 	flags.BoolVar(&s.signOnly, "sign-only", false, "send nothing, but print the body of a Submit request for curl, to send with the header Tidewater-Sent-At")
-	flags.BoolVar(&s.exactRefs, "exact-refs", false, "take a ref that has another spelling in Unicode")
 	s.addNoWait(command)
 	s.delivery.addFlags(command)
 	cli.Require(command, "key")
@@ -135,10 +132,6 @@ func (s *submission) sendSigned(command *cobra.Command, in instruction.Instructi
 
 // check finds an instruction's faults, and missing signers, before any node is called.
 func (s *submission) check(in instruction.Instruction, signers []instruction.Signer) error {
-	if !s.exactRefs && !norm.NFC.IsNormalString(in.Ref) {
-		return fmt.Errorf("--ref: %+q is also spelt %+q, which is another ref, and would be paid again. Give the spelling that was sent before: this one takes --exact-refs",
-			in.Ref, norm.NFC.String(in.Ref))
-	}
 	if s.makesUpRef {
 		in.Ref = cmp.Or(in.Ref, "~")
 	}

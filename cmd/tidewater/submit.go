@@ -57,11 +57,12 @@ undone its refusal, and --receipts has that.`,
 	flags := command.Flags()
 	flags.StringArrayVar(&f.keys, "key", nil, "your key `FILE`; repeat it for each other member that signs")
 	flags.BoolVar(&f.dryRun, "dry-run", false, "check the file and print its totals, but send nothing")
-	flags.BoolVar(&f.exactRefs, "exact-refs", false, "take any refs: you vouch that no spreadsheet has changed them")
+	flags.BoolVar(&f.exactRefs, "exact-refs", false, "take refs that a spreadsheet could change: you vouch that none has")
 	flags.BoolVar(&f.options.InOrder, "in-order", false, "wait for each line's receipt before sending the next, which takes seconds a line")
 	flags.DurationVar(&f.options.Life, "expires-in", client.DefaultLife, "lines that reach no block by then are expired, and those without dates or waiting lapse then")
 	flags.StringVar(&f.receipts, "receipts", "", "add the receipts to this `PATH`: one file if it ends in .jsonl, or else a directory of line-N.json; none is ever replaced")
 	flags.StringVar(&f.agentURL, "agent-url", "", agentURLUsage+", for the lines that leave those out")
+	f.spelling.addFlag(command)
 	f.addDispatchKey(command)
 	f.addFlags(command)
 	cli.Require(command, "key")
@@ -75,6 +76,7 @@ type fileSubmission struct {
 	agentURL  string
 	dryRun    bool
 	exactRefs bool
+	spelling  spelling
 	options   bulk.Options
 
 	// signer has the first key.
@@ -240,7 +242,7 @@ func (f *fileSubmission) read(command *cobra.Command, path string) ([]bulk.Line,
 	} else if err != nil {
 		return nil, fmt.Errorf("nothing was sent, since %s has faults:\n%w", path, err)
 	}
-	if err := cmp.Or(days.confirm(lines, signers), f.askAgent(command.Context(), lines)); err != nil {
+	if err := cmp.Or(f.spelling.checkLines(lines), days.confirm(lines, signers), f.askAgent(command.Context(), lines)); err != nil {
 		return nil, fmt.Errorf("nothing was sent: %w", err)
 	}
 	if f.exactRefs {
@@ -264,7 +266,10 @@ func (f *fileSubmission) openReceipts() (err error) {
 	} else if f.receipts != "" {
 		f.folder, err = receiptfile.OpenFolder(f.receipts)
 	}
-	return err
+	if err != nil { // This run may be the repeat of one that has settled its lines.
+		return undecided("", fmt.Errorf("nothing was sent this time, since the receipts can't be kept. Mend that, and run the same command again: %w", err))
+	}
+	return nil
 }
 
 func (f *fileSubmission) note(answer bulk.Answer) error {

@@ -51,6 +51,8 @@ func TestOnlyARefusalOrBadInputFailsPlainly(t *testing.T) {
 		pay + " --ref B --amount 0":                                      cli.Failed,
 		"transfer --ref C --receipt absent/C.json " + fiveOfTheBond:      cli.Undecided, // It has settled.
 		"submit kept.csv --key 2.key --receipts receipts":                cli.Undecided, // So has this.
+		"submit kept.csv --key 2.key --receipts absent/all.jsonl":        cli.Undecided, // This may be its repeat.
+		"submit kept.csv --key 2.key --receipts day.csv":                 cli.Undecided,
 		"submit day.csv --key rita.key":                                  cli.Undecided, // Relays turn it away, which proves nothing.
 		"fund --key rita.key --ref D --to 2/0 --currency USD --amount 1": cli.Undecided,
 	} {
@@ -83,8 +85,12 @@ func TestWhatHasSettledButCannotBeReportedIsUndecided(t *testing.T) {
 			}
 		}
 	}
-	if _, err := runLine(t.Context(), "status A --wait --key 1.key --receipt absent/A.json"); cli.StatusOf(err) != cli.Undecided {
-		t.Errorf("a receipt that can't be saved: status %d for %v", cli.StatusOf(err), err)
+	for _, path := range []string{"absent/A.json", "day.csv/A.json", ".", "day.csv"} {
+		for _, line := range []string{"status A --wait --key 1.key", "transfer --ref A " + fiveOfTheBond} {
+			if _, err := runLine(t.Context(), line+" --receipt "+path); cli.StatusOf(err) != cli.Undecided {
+				t.Errorf("%s, with a receipt that can't be saved as %s: status %d for %v", line, path, cli.StatusOf(err), err)
+			}
+		}
 	}
 }
 

@@ -220,7 +220,8 @@ func (v *verification) verifyPeriod(data []byte) ([]receipt.Field, error) {
 	add(s.Period.FirstHeight != 0, "first_height", s.Period.FirstHeight)
 	add(s.Period.LastHeight != 0, "last_height", s.Period.LastHeight)
 	add(s.Provisional, "provisional", "it stops at last_height, and the period may have had more")
-	add(s.HasOldFaults, "warning", "an earlier program drew it up, and a failed or waiting row has the wrong amount, time or at_fault; draw it up again")
+	add(s.HasOldFaults, "warning", "it has an earlier program's faults: a failed or waiting row has the wrong amount, time or at_fault, "+
+		"a closing leg has the wrong sender, or a repayment lacks its rows of supply; draw it up again")
 	add(true, "opening_positions", len(s.Opening))
 	add(true, "movements", len(s.Movements))
 	add(true, "closing_positions", len(s.Closing))

@@ -47,9 +47,8 @@ func (d *Desk) ReadInstruction(m *Message) (instruction.Instruction, Faults, err
 		r.fail("REFE", "%s must have 1 to %d characters.", pick(m.Kind == WithdrawalRequest, "EndToEndId", "TxId"), instruction.MaxRefLength)
 	} else if r.in.Ref == noReference && m.Kind != WithdrawalRequest {
 		r.fail("REFE", "The TxId can't be NONREF, since no request could name the trade.")
-	} else if !norm.NFC.IsNormalString(r.in.Ref) {
-		r.fail("REFE", "The id is not in Unicode's composed form, and in that it would be another. Ask for the status of both before you send it anew.")
 	}
+	r.checkSpelling("REFE", r.in.Ref)
 	switch m.Kind {
 	case PledgeInstruction:
 		r.readPledging()
@@ -66,6 +65,12 @@ func (d *Desk) ReadInstruction(m *Message) (instruction.Instruction, Faults, err
 		}
 	}
 	return r.in, r.faults, r.err
+}
+
+func (r *reader) checkSpelling(code, id string) {
+	if !norm.NFC.IsNormalString(id) {
+		r.fail(code, "The id is not in Unicode's composed form, and in that it would be another. Ask for the status of both before you send it anew.")
+	}
 }
 
 func (r *reader) readTrade(isRepo bool) {

@@ -39,6 +39,7 @@ func (r *reader) readLinks() {
 			r.fail("INVL", "The TxId and the instructions that it is linked to must all differ.")
 		default:
 			*into = id
+			r.checkSpelling("INVL", id)
 		}
 	}
 	if links.With != "" && r.in.Schedule.Partial {

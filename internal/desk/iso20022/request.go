@@ -39,6 +39,7 @@ func (d *Desk) ReadRequests(m *Message) ([]Request, error) {
 		if !isText(r.in.Target, instruction.MaxRefLength) || r.in.Target == noReference {
 			r.fail("NRGN", "The instruction must be named by your own reference for it, which was its TxId.")
 		}
+		r.checkSpelling("NRGN", r.in.Target)
 		if number := details.at("AcctOwnrTxId/OthrTxId/MsgNb"); number != nil && !namesKind(number, SettlementInstruction, "540", "541", "542", "543") {
 			r.fail("NRGN", "OthrTxId/MsgNb is not that of a settlement instruction, and nothing else can be cancelled here.")
 		}

@@ -33,8 +33,10 @@ func TestAStatementOfRelease03WithAClosingLegAndARepaymentStillVerifies(t *testi
 		t.Fatalf("the statement is %+v", s)
 	}
 	for _, written := range []*AccountStatement{s, earlier} {
-		if _, err := Verify(p.client.Verifier(), must.Get(written.MarshalProven())); err != nil {
+		if read, err := Verify(p.client.Verifier(), must.Get(written.MarshalProven())); err != nil {
 			t.Error(err)
+		} else if read.HasOldFaults != (written == earlier) || len(read.Supply) != len(written.Supply) {
+			t.Errorf("a file with %d rows of supply is read with %d, and known to be wrong: %t", len(written.Supply), len(read.Supply), read.HasOldFaults)
 		}
 	}
 }

@@ -100,9 +100,13 @@ func Verify(verifier *receipt.Verifier, data []byte) (*AccountStatement, error) 
 		if err != nil {
 			return nil, file.Period.judge(verifier, err)
 		}
-		if s.isIn(data) || s.asInRelease03().isIn(data) || s.asInRelease03().withFewerTerms().isIn(data) {
+		if s.isIn(data) || s.withFewerTerms().isIn(data) {
 			s.HasOldFaults = asAtFirst
 			return s, nil
+		}
+		if earlier := s.asInRelease03(); earlier.isIn(data) || earlier.withFewerTerms().isIn(data) {
+			earlier.HasOldFaults = true
+			return earlier, nil
 		}
 	}
 	return nil, fmt.Errorf("the file says other things than its proof, which is of member %d", s.Member)

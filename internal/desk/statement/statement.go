@@ -34,7 +34,8 @@ type AccountStatement struct {
 	WaitingHeight uint64      `json:"waiting_height"`
 	// Open has the instructions behind Waiting, in the same order.
 	Open []receipt.OpenInstruction `json:"-"`
-	// HasOldFaults says that an earlier program drew up a file, and got a row of Failed or Waiting wrong.
+	// HasOldFaults says that an earlier program drew up a file, and got a row of Failed or Waiting wrong, or a closing leg's
+	// sender, or left out a repayment's Supply. The rows are then the file's.
 	HasOldFaults bool `json:"-"`
 	// Epoch is that of the stake table which vouches for it.
 	Epoch uint32 `json:"-"`

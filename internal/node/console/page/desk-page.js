@@ -228,6 +228,7 @@ function withoutReceipt(ref, { stage, forgottenHeight }) {
 /** refPage shows the newest receipt of one of the member's refs, once that has been verified. */
 export async function refPage(view, ref) {
   if (!keepsLedger(view.overview)) throw new Error(`no validator is called “${ref}”, and it is neither a height nor a hash. If it is a ref: ${whyNoLedger(view.overview)}`);
+  if (ref !== ref.normalize()) throw new Error("this ref is not in Unicode’s composed form, and in that it is another ref. Ask tidewater status, which shows both spellings");
   if (!token) return signIn(`to look for the ref “${ref}”, give your token`);
   const { statuses: [status] = [], message, finalHeight, finalTimeMs } = await call("GetStatus", token, { refs: [ref] }).catch(ifRefusal);
   if (!status) return signIn(message);
