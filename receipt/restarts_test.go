@@ -330,7 +330,7 @@ func (s *forkedChain) shortList() {
 	s.steps = append(s.steps, restartStep{sharedStep: sharedStep{Name: "an authorisation below the list", Verdict: unproven, Authorisation: JoinAuthorisation(paid, signature, [][]byte{nil})}})
 }
 
-// Bugs 1494 and 1495.
+// Bugs 1494, 1495, 1564 and 1567.
 func (s *forkedChain) carriedKeys() {
 	from, successor := s.History.Latest(), ledgertest.Signer(2, 0)
 	dropped := []*epoch.Handover{s.changeAt(8, retiring(0))}
@@ -346,6 +346,13 @@ func (s *forkedChain) carriedKeys() {
 	s.give("a restart that carries them, by the former operators", refused, s.SignRestart(from, carrying(dropped...), operators...))
 	s.give("a restart that carries only the first, by the former operators", refused, s.SignRestart(from, carrying(dropped[0]), operators...))
 	s.give("a restart that carries them, by the present operator", accepted, restart)
+	s.afresh("a desk that has followed only the first change since the backup")
+	s.give("the first change since the backup", accepted, dropped[0])
+	s.give("a restart that carries that and the next, by the present operator", accepted, restart)
+	endorsed := s.SignRestart(from, carrying(dropped...), successor)
+	must.Do(endorsed.Change.Endorse(s.ID, 2, ledgertest.Signer(2, 1).Secret))
+	s.afresh("a desk of an operator who is replacing its key")
+	s.give("a restart with an endorsement", accepted, endorsed)
 	s.afresh("a new desk", restart)
 	s.give("a restart whose operator no sealed handover appoints", refused, s.SignRestart(from, carrying(dropped[0], &unsealed), successor))
 	s.give("a restart whose dropped handovers have a gap", refused, s.SignRestart(from, carrying(dropped[1]), successor))

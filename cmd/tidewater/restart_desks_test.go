@@ -173,7 +173,8 @@ func TestAfterARealForkEachDeskStopsListsWhatItLostAndSettlesItOnce(t *testing.T
 	n.fail("restart confirm "+strings.Repeat("0", 64), id)
 	n.running[theObserver].Wait()
 	n.fail("node --home "+theObserver, "restart confirm "+id)
-	// again.json is of a transfer that stands, and only its proof is lost (bug 1492).
+	// again.json is of T-500, which is lost. But it is a receipt by history, so it names no block of its own, and a kept transfer's
+	// can look just the same (bug 1492). Only the member's history tells, so "restart lost" must list it by that file alone.
 	for proof, verdict := range map[string]string{"lost.jsonl": "given up", "positions.json": "given up", "statement.json": "given up", "signed.json": "given up", "again.json": "unproven"} {
 		if status, output := exitOf(t, n.dir, "verify "+proof); status != cli.Failed || !strings.Contains(output, "NOT VERIFIED: "+verdict) || strings.Contains(output, ": verified") {
 			t.Errorf("%s has status %d:\n%s", proof, status, output)
@@ -194,6 +195,10 @@ func TestAfterARealForkEachDeskStopsListsWhatItLostAndSettlesItOnce(t *testing.T
 		if refs, report = n.lost(member, records); !slices.Equal(refs, want) {
 			t.Errorf("by %s, member %d has lost %v", records, member, refs)
 		}
+	}
+
+	if refs, _ := n.lost(1, "again.json"); !slices.Equal(refs, []string{"T-500"}) {
+		t.Errorf("by its receipt by history, member 1 has lost %v", refs)
 	}
 
 	n.startGateway("afresh", fmt.Sprint("--replay-from ", report.Since))

@@ -409,3 +409,19 @@ func TestASuspendedOperatorSignsNoRestartAndNoRelayInstallsOneThatItHasSigned(t 
 	d.succeed("restart sign restart.json --key members/1.key")
 	d.succeed("restart install restart.json --home validators/0")
 }
+
+// Bug 1564.
+func TestAnOperatorThatIsReplacingItsKeySignsARestartWithBoth(t *testing.T) {
+	d := foundDisaster(t, 250, 25, 25, 25, 25)
+	d.start(d.homes...)
+	d.succeed("keygen member --plain --member 1 --version 1 --out new.key")
+	d.succeed("replace-key --key members/1.key --new-key new.key --ref K-1 --cancel-waiting --draft replace.json")
+	d.succeed("cosign replace.json --submit")
+	d.succeed("positions --key new.key")
+	d.stop(d.homes...)
+	d.succeed("restart draft --wait 0s" + d.halt(d.homes...))
+	d.succeed("restart sign restart.json --key members/1.key")
+	d.fail("restart install restart.json --home validators/0", "nothing was installed", "the new one too")
+	d.succeed("restart sign restart.json --key new.key")
+	d.succeed("restart install restart.json --home validators/0")
+}

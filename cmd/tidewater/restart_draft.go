@@ -100,12 +100,17 @@ func (d *drafting) draft(command *cobra.Command, reports []string) error {
 	}
 	_, err = fmt.Fprintf(command.OutOrStdout(), "Wrote %s. Desks may show receipts until %s. Then %d of the operators %v must run \"tidewater restart sign\".\n",
 		d.out, drafted.SignAfter.UTC().Format(time.RFC3339), drafted.signers().Threshold, mayStillSign(drafted))
+	for _, operator := range drafted.signers().Operators {
+		if _, isNeeded := drafted.Barred.Endorser(operator); isNeeded && err == nil && !drafted.Barred.Excludes(drafted.signers(), operator) {
+			_, err = fmt.Fprintf(command.OutOrStdout(), "Member %d is replacing its key, so it signs twice: with the old key, and with the new.\n", operator.Member)
+		}
+	}
 	return err
 }
 
 func mayStillSign(drafted *checkedRestart) (members []uint64) {
 	for _, operator := range drafted.signers().Operators {
-		if !drafted.Barred.Has(operator) {
+		if !drafted.Barred.Excludes(drafted.signers(), operator) {
 			members = append(members, operator.Member)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -32,7 +33,9 @@ func newRestartSignCommand() *cobra.Command {
 		Long: `Show what a restart does, and add your signature to its file. At a terminal it asks first. It needs no network.
 
 Sign only one restart of a table, or there may be two networks. This command notes what you have signed, in
-signed-restarts/ beside the genesis file, and refuses a second.`,
+signed-restarts/ beside the genesis file, and refuses a second.
+
+If you have replaced your key, and the table still lists the old one, run this once with each.`,
 		Example: "  tidewater restart sign restart.json --key operator.key",
 		Args:    cobra.ExactArgs(1),
 		RunE:    func(command *cobra.Command, paths []string) error { return s.sign(command, paths[0]) },
@@ -64,15 +67,25 @@ func (s *restartSigning) sign(command *cobra.Command, path string) error {
 		return fmt.Errorf("nothing was signed: %w", err)
 	}
 	change := file.Restart().Change
-	if err := change.Approve(origin.First().ID, signer.Member, signer.Secret); err != nil {
+	operator, _ := file.signers().Operator(signer.Member)
+	add := change.Approve
+	if operator.Key != genesis.Key(signer.Public()) {
+		add = change.Endorse
+	}
+	if err := add(origin.First().ID, signer.Member, signer.Secret); err != nil {
 		return err
 	}
 	if err := save(path, file.Marshal(origin.First().ID)); err != nil {
 		return err
 	}
 	next := "Pass the file on to the next operator."
-	if file.from.VerifyApprovals(change) == nil {
+	switch {
+	case file.from.VerifyApprovals(change) == nil && file.Barred.Check(file.signers(), change) == nil:
 		next = `Give the file to "tidewater restart install", and its id to every member.`
+	case file.Barred.LacksEndorsement(origin.First().ID, operator, change):
+		next = "Yours counts only once you have signed with your new key too."
+	case !slices.ContainsFunc(change.Restart.Approvals, func(each epoch.Approval) bool { return each.Member == signer.Member }):
+		next = "Yours counts only once you have signed with your old key too, which the table still lists."
 	}
 	_, err = fmt.Fprintf(command.OutOrStdout(), "Signed: %d of the %d that it needs. %s\n", len(change.Restart.Approvals), file.signers().Threshold, next)
 	return err
@@ -81,11 +94,12 @@ func (s *restartSigning) sign(command *cobra.Command, path string) error {
 // agree fails unless the operator may sign, and means to. It then notes the restart as signed.
 func (s *restartSigning) agree(file *checkedRestart, signer instruction.Signer) error {
 	operator, sits := file.signers().Operator(signer.Member)
-	switch {
-	case !sits || operator.Key != genesis.Key(signer.Public()):
+	endorser, isNeeded := file.Barred.Endorser(operator)
+	switch key := genesis.Key(signer.Public()); {
+	case !sits || key != operator.Key && (!isNeeded || key != endorser):
 		return fmt.Errorf("that is not the key of an operator of epoch %d", file.signers().Number)
-	case file.Barred.Has(operator):
-		return fmt.Errorf("member %d is suspended, or has revoked or replaced that key", operator.Member)
+	case file.Barred.Excludes(file.signers(), operator):
+		return fmt.Errorf("member %d is suspended, or has revoked that key", operator.Member)
 	case time.Now().Before(file.SignAfter):
 		return fmt.Errorf("desks may show receipts until %s", file.SignAfter.UTC().Format(time.RFC3339))
 	case len(file.Restart().Change.Restart.Lost) > 0 && !s.declaresLoss:

@@ -122,9 +122,18 @@ func decodeAmendments(d *codec.Decoder) *amendments.Pending {
 func (m *Membership) Barred() (barred epoch.BarredOperators) {
 	members := m.present()
 	for _, operator := range slices.Concat(m.amendments.Epoch.Operators, m.amendments.Base().Operators) {
-		if !barred.Has(operator) && (!members.IsPresentKey(operator.Member, operator.Key) || members.IsSuspended(operator.Member)) {
-			barred = append(barred, operator)
+		member := m.members.Find(operator.Member)
+		if _, isListed := barred.Find(operator); isListed || members.IsPresentKey(operator.Member, operator.Key) && !member.Suspended {
+			continue
 		}
+		entry := epoch.BarredOperator{Member: operator.Member, Listed: operator.Key, AsOf: m.amendments.Serials().Table}
+		if member != nil {
+			entry.IsSuspended = member.Suspended
+			if key := genesis.Key(member.Keys[len(member.Keys)-1].Key); members.IsPresentKey(operator.Member, key) {
+				entry.Present = key
+			}
+		}
+		barred = append(barred, entry)
 	}
 	return barred
 }

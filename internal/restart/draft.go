@@ -79,10 +79,10 @@ func (s *Survey) Draft(options Options) (handovers []*epoch.Handover, losses []L
 	return append(handovers, restart), losses, s.checkTable(history, ledgers)
 }
 
-// Barred returns the operators who may not sign the restart that Draft has returned, as the ledgers that it goes on from say.
+// Barred returns the operators who are barred by the ledgers from which the last draft goes on.
 func (s *Survey) Barred() (barred epoch.BarredOperators) {
 	for _, ledger := range s.ledgers {
-		barred = append(barred, slices.DeleteFunc(slices.Clone(ledger.Barred), barred.Has)...)
+		barred = append(barred, slices.DeleteFunc(slices.Clone(ledger.Barred), func(each epoch.BarredOperator) bool { return slices.Contains(barred, each) })...)
 	}
 	return barred
 }

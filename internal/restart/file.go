@@ -19,7 +19,7 @@ type File struct {
 	Ancestry  *Ancestry
 	// SignAfter is when the desks' time to show receipts ends.
 	SignAfter time.Time
-	// Barred may not sign. That is the drafter's word, so each node that has a ledger checks it again.
+	// Barred is the drafter's word, so each node that has a ledger checks it again.
 	Barred epoch.BarredOperators
 }
 

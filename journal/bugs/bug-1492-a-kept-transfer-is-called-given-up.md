@@ -6,4 +6,4 @@
 
 **The fix.** Such a receipt is unproven, in Go, TypeScript and the console, and so is a statement of a period that had ended by the base. An export calls a cursor given up for being beyond the feed only at a fresh head, and otherwise fails as stale. It costs nothing.
 
-`TestSharedRestarts`, `TestAStaleExportDoesNotCallACursorGivenUpThatItsNodeHasYetToReach`. `TestAfterARealForkEachDeskStopsListsWhatItLostAndSettlesItOnce` had expected the wrong word for one file.
+`TestSharedRestarts`, `TestAStaleExportDoesNotCallACursorGivenUpThatItsNodeHasYetToReach`. `TestAfterARealForkEachDeskStopsListsWhatItLostAndSettlesItOnce` now expects "unproven" for a receipt by history of a transfer that *is* lost. Such a receipt names no block of its own, and between the common height and the base it may as well be of the kept chain's lost end as of a rival. So that test also has `restart lost` list the transfer by that file alone.

@@ -15,7 +15,7 @@ var restartMutants = []mutant{
 	{"restart: a peer's word gives up a final block", "internal/validator/engine/restart.go",
 		`case e.consent.refuses(change, e.final):`, `case false:`, []string{sim}},
 	{"restart: a barred operator's signature counts", epoch + "/barred.go",
-		`b.Has(operator) && !others.isBackedBy(restart)`, `false && others != nil`, []string{sim}},
+		`isVoid(operator) && !others.isBackedBy(restart)`, `false && others != nil`, []string{sim}},
 	{"restart: a dropped table's seal is needed", "internal/protocol/chain/fate.go",
 		`cut.Base); base > 0 {`, `cut.Base); base < -1 {`, []string{"receipt"}},
 	{"restart: later keys are not carried", "internal/restart/draft.go",

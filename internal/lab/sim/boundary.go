@@ -77,8 +77,13 @@ func (j *judge) learn(p *process) {
 	j.meter.Spent = spent
 }
 
-// lacksRestart reports whether a process has yet to hear of the last restart, and so may go by what that has given up.
-func (j *judge) lacksRestart(p *process) bool { return len(p.history.Cuts()) < len(j.history.Cuts()) }
+// lacksRestart reports whether a process has yet to hear of a restart that declares a loss, and so may go by what that has
+// given up. If none is declared, it must not make a dropped block final even so.
+func (j *judge) lacksRestart(p *process) bool {
+	known := len(p.history.Cuts())
+	return known < len(j.history.Cuts()) &&
+		slices.ContainsFunc(j.history.Restarts()[known:], func(each *epoch.Handover) bool { return len(each.Change.Restart.Lost) > 0 })
+}
 
 // maxHandovers is more than any run has.
 const maxHandovers = 1000

@@ -58,15 +58,37 @@ var sinceTheBackup = []func(*operators){
 	},
 }
 
-func (o *operators) handOver() {
-	successor := ledgertest.Signer(ledgertest.Members[2], 0)
+func (o *operators) handOver() { o.leaveTo(ledgertest.Members[2]) }
+
+func (o *operators) leaveTo(member uint64) {
+	successor := ledgertest.Signer(member, 0)
 	o.amend(o.approve(&epoch.SetOperators{Operators: []epoch.Operator{{Member: successor.Member, Key: publicOf(successor.Secret)}}, Threshold: 1}))
 }
 
-// Bugs 1491 and 1493 to 1495. The table changes after a backup, every ledger is lost, and the manual's steps are taken.
+// An officeStory has a step before the backup, one at the moment of it, and one after the changes that follow. Any may be nil.
+type officeStory struct{ before, atBackup, after func(*operators) }
+
+var officeStories = []officeStory{
+	{before: func(o *operators) { // The table never hears of an operator's new key.
+		next := ledgertest.Signer(operatorMembers[1], 1)
+		o.submit(instruction.Instruction{Kind: instruction.ReplaceKey, By: next.Member, Key: next.Public()}, nil, next.Member)
+	}},
+	{before: func(o *operators) { o.setSuspended(instruction.Suspend) }, after: func(o *operators) {
+		o.setSuspended(instruction.Reinstate)
+		o.run(10 * time.Second)
+		o.leaveTo(ledgertest.Members[0])
+	}},
+	{atBackup: (*operators).handOver},
+}
+
+func (o *operators) setSuspended(kind instruction.Kind) {
+	o.submit(instruction.Instruction{Kind: kind, By: operatorMembers[0], Subject: ledgertest.Members[0]}, nil, operatorMembers...)
+}
+
+// Bugs 1491, 1493 to 1495, and 1563 to 1567. The table changes after a backup, every ledger is lost, and the manual's steps are taken.
 func TestARestartFromABackupResumesTransfersAndEveryProofIsJudgedRightly(t *testing.T) {
 	testkit.Slow(t)
-	for seed := range *restartSeeds {
+	for seed := range *restartSeeds + *restartSeeds/4 { // The last fifth have a story each.
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			w := must.Get(Study{Stakes: []uint64{150, 100, 100, 100, 5, 5}, Parameters: withRelays(4), Changes: true}.world(seed))
@@ -84,12 +106,34 @@ func TestARestartFromABackupResumesTransfersAndEveryProofIsJudgedRightly(t *test
 			for range w.random.IntN(2) {
 				change(pick(w.random, sinceTheBackup...))
 			}
+			story, hasStory := officeStory{}, seed >= *restartSeeds
+			if hasStory {
+				story = officeStories[seed%uint64(len(officeStories))]
+			}
+			if story.before != nil {
+				change(story.before)
+			}
 			w.run(w.upTo(10 * time.Second))
+			if story.atBackup != nil {
+				release := w.machines[3].holdDown() // So the change waits for a while.
+				story.atBackup(o)
+				expect(t, w, time.Minute, "it is accepted", func() bool { return len(w.judge.ledger.Amendments.Waiting) > 0 })
+				w.run(6 * time.Second)
+				release()
+			}
 			backup := keeper.disk.Backup()
 			for range w.random.IntN(3) {
-				change(pick(w.random, sinceTheBackup...))
+				if hasStory { // The usual operators may be unable to approve.
+					change((*operators).rotateOne)
+				} else {
+					change(pick(w.random, sinceTheBackup...))
+				}
 			}
-			if w.chance(0.3) {
+			if story.after != nil {
+				change(story.after)
+			} else if hasStory {
+				change(func(*operators) {})
+			} else if w.chance(0.3) {
 				change((*operators).handOver)
 			} else if w.chance(0.5) { // The disaster comes at any step of this one.
 				pick(w.random, sinceTheBackup[:4]...)(o)
@@ -112,6 +156,7 @@ func TestARestartFromABackupResumesTransfersAndEveryProofIsJudgedRightly(t *test
 			}
 			proofs, finals := maps.Clone(w.judge.proofs), maps.Clone(w.judge.final)
 			must.Succeed(t, w.failure)
+			handedOver := w.history.Handovers(0, maxHandovers)
 			signed := r.finish(t, restart.Options{DeclareLoss: true})
 			w.goBackTo(signed.Header.Height)
 			expectTransfer(t, w, time.Minute)
@@ -122,6 +167,12 @@ func TestARestartFromABackupResumesTransfersAndEveryProofIsJudgedRightly(t *test
 			})
 			must.Succeed(t, w.failure)
 			checkVerdicts(t, w, signed, proofs, finals)
+			checkEveryDeskTakesIt(t, w, handedOver)
+			if story.atBackup != nil {
+				expect(t, w, 2*time.Minute, "the list that was waiting is in force", func() bool {
+					return slices.Equal(w.history.Latest().OperatorMembers(), ledgertest.Members[2:3])
+				})
+			}
 		})
 	}
 }
@@ -147,6 +198,19 @@ func (w *world) goBackTo(base uint64) {
 	j.highest, w.load.confirmed = min(j.highest, base), min(w.load.confirmed, base)
 }
 
+// checkEveryDeskTakesIt gives the kept chain's handovers to desks that know ever more of the old ones, and have confirmed nothing.
+func checkEveryDeskTakesIt(t *testing.T, w *world, old []*epoch.Handover) {
+	for known := range len(old) + 1 {
+		history := w.founded.Fork()
+		for _, handover := range old[:known] {
+			must.Do(history.Extend(handover))
+		}
+		if _, err := history.FindRestart(w.history.Handovers(0, maxHandovers)); err != nil {
+			t.Errorf("a desk that knows %d of %d handovers: %v", known, len(old), err)
+		}
+	}
+}
+
 // checkVerdicts gives a desk's verifier the proof of each block that was final before the disaster.
 func checkVerdicts(t *testing.T, w *world, signed *epoch.Handover, proofs map[uint64]*chain.Finality, finals map[uint64]chain.Header) {
 	verifier := must.Get(receipt.NewVerifierOf(w.network.Genesis, w.history.Scheme()))
@@ -155,7 +219,10 @@ func checkVerdicts(t *testing.T, w *world, signed *epoch.Handover, proofs map[ui
 		must.Succeed(t, verifier.Extend(handover.Append(nil)))
 	}
 	for height, proof := range proofs {
-		_, err := verifier.VerifyBlock(proof.Append(nil))
+		block, err := verifier.VerifyBlock(proof.Append(nil))
+		if last := verifier.Restarts()[0]; err == nil && last.MayGoDeeper && proof.Headers[len(proof.Headers)-1].Height <= last.Common && block.CheckListed() == nil {
+			t.Errorf("height %d is below an untraced list, and the verifier vouches for it", height)
+		}
 		switch isKept := height <= signed.Header.Height && w.judge.final[height] == finals[height]; {
 		case !isKept && !errors.Is(err, receipt.ErrGivenUp):
 			t.Errorf("height %d is undone, and the verifier says: %v", height, err)

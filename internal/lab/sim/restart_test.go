@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
@@ -82,9 +83,14 @@ func (r *restarting) finish(t *testing.T, options restart.Options) *epoch.Handov
 	file := restart.File{Handovers: handovers, Ancestry: must.Get(r.survey.Prove(handovers))}
 	from, _, err := must.Get(restart.ParseFile(file.Marshal(r.network.ID), r.network.ID)).Check(r.founded)
 	must.Succeed(t, err)
-	for _, operator := range must.Get(from.LastBefore(signed.Change.Restart)).Operators {
+	signers, barred := must.Get(from.LastBefore(signed.Change.Restart)), r.survey.Barred()
+	for _, operator := range signers.Operators {
 		must.Do(signed.Change.Approve(r.network.ID, operator.Member, secretOf(operator)))
+		if _, isNeeded := barred.Endorser(operator); isNeeded {
+			must.Do(signed.Change.Endorse(r.network.ID, operator.Member, ledgertest.Signer(operator.Member, 1).Secret))
+		}
 	}
+	must.Succeed(t, barred.Check(signers, signed.Change))
 	must.Succeed(t, engine.Install(r.survivors[0].disk, dataDirectory, r.founded.Fork(), handovers))
 	r.judge.takeRestart(t, handovers)
 	for _, release := range r.releases {

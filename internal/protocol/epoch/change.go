@@ -195,7 +195,9 @@ func (d *Draft) checkSigner(amendment *Amendment) error {
 		return checkSerial(amendment.Serial, d.next.UpgradeSerial)
 	case *Convict:
 		return nil
-	case *SetBuilds, *SetOperators, *SetRelays, *SetStakes:
+	case *SetBuilds: // A restart may have carried later builds.
+		return checkSerial(amendment.Serial, max(d.next.Serial, d.next.Builds.Serial))
+	case *SetOperators, *SetRelays, *SetStakes:
 	}
 	return checkSerial(amendment.Serial, d.next.Serial)
 }

@@ -48,6 +48,9 @@ type Restart struct {
 	Dropped []*Handover
 	// Approvals are the operators' signatures. They are no part of the restart's id, so any sufficient ones make the same epoch.
 	Approvals []Approval
+	// Endorsements are those by operators' new keys, which the table has yet to list: see BarredOperators.Endorser. They are
+	// no part of the id either, and only a ledger can check them.
+	Endorsements []Approval
 }
 
 // A LostBlock names a block whose loss the operators declare.
@@ -178,7 +181,7 @@ func (e *Epoch) Restart(scheme chain.Scheme, change *Change) (next, started *Epo
 	next = last.clone()
 	if len(r.Dropped) > 0 {
 		next.Validators, next.ApprovedRelays = slices.Clone(latest.Validators), latest.ApprovedRelays
-		if next.Serial = latest.Serial; next.Version >= genesis.Version4 { // No earlier version has approved builds.
+		if next.Serial = r.carriedSerial(last, latest); next.Version >= genesis.Version4 { // No earlier version has approved builds.
 			next.Builds = latest.Builds
 		}
 	}
@@ -192,10 +195,26 @@ func (e *Epoch) Restart(scheme chain.Scheme, change *Change) (next, started *Epo
 	return next, started, next.checkRelaysCanCheck(next.stakes())
 }
 
+// carriedSerial returns the operators' last serial after a restart that carries handovers. An amendment that waits at the base
+// is dropped as a replay if those have made it. But they give no operators, so a list of operators must still be able to follow.
+func (r *Restart) carriedSerial(atBase, latest *Epoch) uint64 {
+	for _, handover := range r.Dropped {
+		for _, amendment := range handover.Change.Amendments {
+			if _, appoints := amendment.Terms.(*SetOperators); appoints && amendment.Serial > atBase.Serial {
+				return amendment.Serial - 1
+			}
+		}
+	}
+	return latest.Serial
+}
+
 // append gives a restart the outer form of an amendment, so that an older build says that it is of an unknown kind.
 func (r *Restart) append(out []byte) []byte {
 	out = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(append(out, kindRestart), r.Time), 0)
-	return appendApprovals(wire.AppendBytes(out, r.appendTerms(nil)), r.Approvals)
+	if out = appendApprovals(wire.AppendBytes(out, r.appendTerms(nil)), r.Approvals); len(r.Endorsements) == 0 {
+		return out
+	}
+	return appendApprovals(out, r.Endorsements)
 }
 
 func (r *Restart) appendTerms(out []byte) []byte {
@@ -220,7 +239,11 @@ func decodeRestart(data []byte) (*Restart, error) {
 		outer.Fail("a restart follows no amendment")
 	}
 	r := wire.NewReader(outer.Bytes(MaxRestartSize))
-	restart.Approvals = readApprovals(outer)
+	if restart.Approvals = readApprovals(outer); outer.Remaining() > 0 {
+		if restart.Endorsements = readApprovals(outer); len(restart.Endorsements) == 0 {
+			outer.Fail("an empty list of endorsements is left out")
+		}
+	}
 	restart.Base, restart.Kept = chain.ReadHeader(r), chain.ReadHashes(r, MaxKept)
 	restart.Lost = readList(r, MaxLost, func(r *wire.Reader) LostBlock { return LostBlock{r.Uint64(), chain.ReadHash(r)} })
 	if r.Bool() {

@@ -216,3 +216,35 @@ func TestVotesOnEitherSideOfARestartAreNoEvidence(t *testing.T) {
 		}
 	}
 }
+
+// Bugs 1564 and 1565.
+func TestWhichBarredOperatorsSignaturesCount(t *testing.T) {
+	w := newWorld(t)
+	listed, present := keyOf(member(0, 0)), keyOf(member(0, 1))
+	for name, c := range map[string]struct {
+		entry    epoch.BarredOperator
+		endorser int
+		// hasOther gives the list a second operator, with a threshold of 1.
+		hasOther, counts bool
+	}{
+		"a replaced key alone":                {entry: epoch.BarredOperator{Present: present}},
+		"a replaced key, with the new one":    {entry: epoch.BarredOperator{Present: present}, endorser: 1, counts: true},
+		"a replaced key, with a stranger":     {entry: epoch.BarredOperator{Present: present}, endorser: 2},
+		"a revoked key":                       {endorser: 1},
+		"suspended, with both keys":           {entry: epoch.BarredOperator{Present: present, IsSuspended: true, AsOf: 5}, endorser: 1},
+		"suspended, and since the only one":   {entry: epoch.BarredOperator{Present: listed, IsSuspended: true, AsOf: 4}, counts: true},
+		"suspended, and since left in a list": {entry: epoch.BarredOperator{Present: listed, IsSuspended: true, AsOf: 4}, hasOther: true},
+	} {
+		signers := &epoch.Epoch{Chain: w.ID, Operators: []epoch.Operator{{Key: listed}}, Threshold: 1, Serial: 5}
+		if c.hasOther {
+			signers.Operators = append(signers.Operators, epoch.Operator{Member: 1, Key: keyOf(member(1, 0))})
+		}
+		signed := w.SignRestart(w.History.Latest(), &epoch.Restart{Base: w.grow(nil, 2, 0)[2].Header}, member(0, 0))
+		if c.entry.Listed = listed; c.endorser > 0 {
+			must.Do(signed.Change.Endorse(w.ID, 0, member(0, uint64(c.endorser)).Secret))
+		}
+		if err := (epoch.BarredOperators{c.entry}).Check(signers, must.Get(epoch.DecodeHandover(signed.Append(nil))).Change); (err == nil) != c.counts {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}

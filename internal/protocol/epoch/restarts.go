@@ -76,7 +76,10 @@ func (h *History) FindRestart(list []*Handover) (*Handover, error) {
 	if restart == nil || err != nil {
 		return nil, err
 	}
-	if latest := h.Latest(); !trial.Knows(latest.ID) && !latest.isBackedBy(restart.Change) {
+	latest := h.Latest()
+	// If the restart carries the latest handover, its signers are that one's operators, or their proven successors.
+	isCarried := slices.ContainsFunc(restart.Change.Restart.Dropped, func(each *Handover) bool { return each.Change.Hash() == latest.ID })
+	if !trial.Knows(latest.ID) && !isCarried && !latest.isBackedBy(restart.Change) {
 		return restart, fmt.Errorf("the restart to epoch %d: %w", restart.Change.Number, ErrRetiredOperators)
 	}
 	return restart, nil

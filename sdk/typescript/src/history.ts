@@ -203,7 +203,7 @@ export class History {
     if (placeOf(this.entries, terms.id) >= 0) return; // Another node has given it meanwhile.
     check(this.restarts.at(-1) === earlier, "another restart has come meanwhile");
     const { id, operators } = this.latest;
-    check(placeOf(trial, id) >= 0 || this.confirmed.has(restart.id) || countApprovals(chainId, operators, terms) >= Math.max(1, operators.threshold),
+    check(placeOf(onward, id) >= 0 || this.confirmed.has(restart.id) || countApprovals(chainId, operators, terms) >= Math.max(1, operators.threshold),
       `the restart ${restart.id} gives up later handovers, and the operators whom those appoint have not signed it`);
     const place = { height: header.height, timeMs: header.timeMs, cut: { terms, restart } };
     this.entries = [...trial, ...(started ? [{ ...place, table: started }] : []), { ...place, table, handover: bytes }];

@@ -85,12 +85,17 @@ const [maxKept, maxLost, maxDropped, maxEpoch] = [60_000, 1024, 4096, 2 ** 31 - 
 /** restartIn reads a change's one amendment, if that is a restart. */
 export function restartIn({ epoch, base: from, amendments }: Change): RestartTerms | undefined {
   if (amendments.length !== 1 || amendments[0][0] !== kindOfRestart) return undefined;
-  const { timeMs, after, terms, approvals } = Reader.whole(amendments[0].subarray(1), "a restart", (reader) => ({
+  const readApprovals = (reader: Reader) => {
+    const list = reader.list(maxOperators, () => ({ member: reader.u64(), signature: reader.take(64) }));
+    check(list.every(({ member }, i) => i === 0 || member > list[i - 1].member), "an approval is repeated or out of order");
+    return list;
+  };
+  const { timeMs, after, terms, approvals, endorsements } = Reader.whole(amendments[0].subarray(1), "a restart", (reader) => ({
     timeMs: reader.u64(), after: reader.u64(), terms: reader.sized(),
-    approvals: reader.list(maxOperators, () => ({ member: reader.u64(), signature: reader.take(64) })),
+    approvals: readApprovals(reader), endorsements: reader.remaining > 0 ? readApprovals(reader) : undefined,
   }));
   check(after === 0n, "a restart follows no amendment");
-  check(approvals.every(({ member }, i) => i === 0 || member > approvals[i - 1].member), "an approval is repeated or out of order");
+  check(endorsements?.length !== 0, "an empty list of endorsements is left out"); // Only a ledger can check them.
   return Reader.whole(terms, "a restart", (reader) => {
     const [base, kept, lost] = [readHeader(reader), reader.list(maxKept, () => reader.hash()), reader.list(maxLost, () => ({ height: reader.u64(), block: reader.hash() }).height)];
     const [started, stakes] = [reader.flag() ? readChange(reader) : undefined, readStakes(reader)];
