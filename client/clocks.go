@@ -53,17 +53,25 @@ func (n *nodeClocks) split(asked access.Moment, now time.Time, holds func(access
 // One of the desk's own nodes can object by itself. Any others are overruled by credible nodes, or by more stake, so that
 // a liar can't make every read fail. The mutex is held.
 func (c *Client) covers(block *receipt.Block, asked access.Moment) bool {
+	isFresh, _ := c.weighClocks(block, asked)
+	return isFresh
+}
+
+// weighClocks is covers. It also says if the block fails only by the word of nodes that may all be faulty, which witnesses
+// could overrule.
+func (c *Client) weighClocks(block *receipt.Block, asked access.Moment) (isFresh, isDisputed bool) {
 	if asked == access.Whenever || block == nil {
-		return asked == access.Whenever
+		return asked == access.Whenever, false
 	}
 	isCovered := func(m access.Moment) bool {
 		return m.IsCoveredBy(block.Height, block.Time, block.Electorate, c.network)
 	}
 	if !isCovered(asked) {
-		return false
+		return false, false
 	}
 	agree, object := c.clocks.split(asked, c.now(), isCovered)
 	table := c.table.network.Table
 	outweigh := cmp.Or(cmp.Compare(table.Sum(agree), table.Sum(object)), cmp.Compare(agree.Len(), object.Len())) > 0
-	return object.Len() == 0 || !c.includesOwn(object) && (outweigh || c.credible(agree))
+	isFresh = object.Len() == 0 || !c.includesOwn(object) && (outweigh || c.credible(agree))
+	return isFresh, !isFresh && !c.credible(object)
 }

@@ -82,11 +82,16 @@ func freshnessOf(ctx context.Context) freshness {
 	return freshness{access.MomentOf(time.Now())}
 }
 
-// accepts reports whether a verified block, which may be nil, is fresh.
+// accepts reports whether a verified block, which may be nil, is fresh. If a few nodes' clocks stand against that, it calls
+// witnesses, whose clocks count the next time.
 func (f freshness) accepts(block *receipt.Block, c *Client) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.covers(block, f.asked)
+	isFresh, isDisputed := c.weighClocks(block, f.asked)
+	if isDisputed && c.ctx.Err() == nil {
+		c.callWitnesses(c.now())
+	}
+	return isFresh
 }
 
 func (f freshness) refusal(newest *receipt.Block) error {

@@ -19,7 +19,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
-// In each of these worlds, member 1 has sent two transfers that are on hold. The relay 3 of four is then cut off, and has
+// In each of these worlds, member 1 has sent two transfers that are on hold. The relay 3 is then cut off, and has
 // that past for ever. After that "held" is released and settles, "kept" stays open, and "zlate" settles.
 
 type pastWorld struct {
@@ -27,8 +27,15 @@ type pastWorld struct {
 	held, kept *instruction.Instruction
 }
 
-func startPastWorld(t *testing.T, refsKept uint32, lead time.Duration) pastWorld {
-	w := pastWorld{Chain: startChainWithArchives(t, 4, 1, keeping(refsKept), func(file *genesis.File) { file.Parameters.BlockInterval = 500 })}
+// largeTable has so many relays that the client's pool holds less honest stake than the relay 3, which has 30%.
+const largeTable = 41
+
+func startPastWorld(t *testing.T, relays int, refsKept uint32, lead time.Duration) pastWorld {
+	w := pastWorld{Chain: startChainWithArchives(t, relays, 1, keeping(refsKept), func(file *genesis.File) {
+		if file.Parameters.BlockInterval = 500; relays == largeTable {
+			file.Validators[3].Stake *= 17
+		}
+	})}
 	w.Lead = lead
 	onHold := func(ref string) *instruction.Instruction {
 		in := w.Transfer(ref, 1)
@@ -170,27 +177,38 @@ func TestALiarACutOrASlowClockLeavesEachReadTheSameOrMakesItFail(t *testing.T) {
 		return func(t *testing.T, w pastWorld) []Node { return append(others(t, w), startLiar(t, w.Chain, 3, l)) }
 	}
 	onlyCutOff := func(_ *testing.T, w pastWorld) []Node { return []Node{own(nodesOf(w.Chain)[3])} }
+	inLargeTable := func(t *testing.T, w pastWorld) []Node {
+		nodes := nodesOf(w.Chain)
+		nodes[3] = startLiar(t, w.Chain, 3, fastClock)
+		return nodes
+	}
 	const all, slow = 1 << 20, 2 * time.Minute
 	for name, test := range map[string]struct {
+		relays   int
 		refsKept uint32
 		lead     time.Duration
 		nodes    func(*testing.T, pastWorld) []Node
 		mayFail  bool
 	}{
-		"a relay is cut off":             {all, 0, withLast(honest, lie{}), false},
-		"a relay lies":                   {all, 0, withLast(honest, pastAsPresent), false},
-		"a relay lies of its clock":      {all, 0, withLast(honest, fastClock), false},
-		"a relay lies of forgotten refs": {0, 0, withLast(forgetful, pastAsPresent), false},
-		"the desk's own is cut off":      {all, 0, onlyCutOff, true},
-		"the desk's clock is slow":       {all, slow, withLast(honest, pastAsPresent), false},
-		"that, and its own is cut off":   {all, slow, onlyCutOff, true},
+		"a relay is cut off":             {4, all, 0, withLast(honest, lie{}), false},
+		"a relay lies":                   {4, all, 0, withLast(honest, pastAsPresent), false},
+		"a relay lies of its clock":      {4, all, 0, withLast(honest, fastClock), false},
+		"a relay lies of forgotten refs": {4, 0, 0, withLast(forgetful, pastAsPresent), false},
+		"a large table has a fast clock": {largeTable, all, 0, inLargeTable, false},
+		"the desk's own is cut off":      {4, all, 0, onlyCutOff, true},
+		"the desk's clock is slow":       {4, all, slow, withLast(honest, pastAsPresent), false},
+		"that, and its own is cut off":   {4, all, slow, onlyCutOff, true},
 	} {
 		t.Run(name, bubble.Test(func(t *testing.T) {
-			w := startPastWorld(t, test.refsKept, test.lead)
+			w := startPastWorld(t, test.relays, test.refsKept, test.lead)
 			nodes := test.nodes(t, w)
-			for via := range nodes {
+			for via := range min(len(nodes), 4) {
 				c, reads := startClient(t, Options{Genesis: w.Genesis, Nodes: nodes}), w.reads()
 				ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+				// This comes first and alone, since it asks nobody until it has a fresh block. The others would call witnesses for it.
+				if _, err := c.Positions(ctx, payer); err != nil && !test.mayFail {
+					t.Errorf("Positions: %v", err)
+				}
 				done := make(chan struct{})
 				for _, r := range reads {
 					go func() {

@@ -36,6 +36,7 @@ type historySource interface {
 	Feed(context.Context, instruction.Signer, FeedRequest, func(*receipt.FeedPage) error) error
 	askForStatuses(_ context.Context, _ instruction.Signer, refs []string, hear func([]nodeStatus) (enough bool))
 	tallyStatuses(_ context.Context, _ instruction.Signer, refs []string) ([]statusTally, error)
+	FindOpenTrades(ctx context.Context, signer instruction.Signer, filter TradeFilter) (OpenTrades, error)
 	awaitFresh(context.Context) error
 	checkHead(*receipt.Block) error
 	floorNow() uint64

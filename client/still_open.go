@@ -18,7 +18,7 @@ import (
 
 // A step's receipt proves that an instruction was open, and not that it is. One relay that lies or is cut off can answer a
 // repeat with the step of a trade that has ended since. So a step is a caller's last word only if it came about during the
-// call, or once a fresh read has found nothing later: by a statusTally, or in the history.
+// call, or once a fresh read has found nothing later: by a statusTally, in the history, or in a listing.
 
 // A StaleStepError means that an instruction has been open, and that the client could not learn whether it still is.
 // Like any undecided instruction, it may have settled, or may yet.
@@ -101,7 +101,37 @@ func (s search) bringUpToDate(ctx context.Context, all []*inquiry) error {
 	s.askWhetherOpen(ctx, all)
 	_, rest := split(all, (*inquiry).needsNoScan)
 	s.findEndings(ctx, rest)
+	s.findAmongOpenTrades(ctx, rest)
 	return nil
+}
+
+// findAmongOpenTrades is for a user from whom some outcomes are withheld, so that to find no ending has proved nothing. If its
+// member has signed under no ref of its own, it can't ask for a status either. But credible nodes list the trade while it is open.
+func (s search) findAmongOpenTrades(ctx context.Context, all []*inquiry) {
+	unproven, _ := split(all, func(q *inquiry) bool { return errors.Is(q.failure, ErrSomeAccounts) })
+	for some := range slices.Chunk(unproven, MaxFilterRefs) {
+		var filter TradeFilter
+		for _, q := range some {
+			filter.Refs = append(filter.Refs, q.in.Ref)
+		}
+		open, err := s.network.FindOpenTrades(AllowStale(ctx), s.signer, filter) // The floor is fresh already.
+		for _, q := range some {
+			if err != nil {
+				q.failure = err
+			} else if slices.ContainsFunc(open.Trades, func(t OpenTrade) bool { return t.isAt(q.found) }) {
+				q.failure = nil
+			}
+		}
+	}
+}
+
+// isAt reports whether a trade stands as a step left it. Once it is matched, a step may name an event, such as a request to
+// cancel, where the listing names what the trade waits for.
+func (t *OpenTrade) isAt(step *receipt.Receipt) bool {
+	now, then := t.Progress, step.Progress
+	isEarly := func(o instruction.Outcome) bool { return o.IsPreliminary() || o == instruction.Unmatched }
+	return t.Instruction.SameTerms(&step.Instruction) && (t.Step == step.Outcome || !isEarly(t.Step) && !isEarly(step.Outcome)) &&
+		now.Total == then.Total && now.Held == then.Held && now.Cancelling == then.Cancelling && now.Closing == then.Closing
 }
 
 // askWhetherOpen asks credible nodes about those inquiries that have found a step under a ref of the signer's.

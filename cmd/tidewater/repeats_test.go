@@ -197,6 +197,8 @@ func TestAnUpgradeThatIsRunAgainAfterAVoidIsToldWhatHappened(t *testing.T) {
 	expect("void --key 0.key --ref "+refOf("set-stake --ref G-11 1=90 --key 0.key --draft later"), "outcome cancelled", "")
 	expect(upgrade+"B --key 1.key", "outcome settled", "")
 	expect("upgrade --parameter observers=true --after 0 --key 1.key --key 0.key", "outcome settled", "")
+	expect("upgrade --parameter observers=true --after 0 --key 1.key --key 0.key --draft copy", "", "")
+	expect("cosign copy --key 0.key --submit", "", "accepted already") // The key of its first sender is not at hand.
 }
 
 func TestARevokedUserGetsTheReceiptOfASideThatAHolidayHadPostponed(t *testing.T) {

@@ -133,3 +133,19 @@ func TestAVoidStopsWhatItsKeyHasSignedTogetherWithTheSender(t *testing.T) {
 		t.Error("it has settled after the void")
 	}
 }
+
+func TestALimitedUserActsOnAJointTradeWhateverItsOtherAccountsDo(t *testing.T) {
+	_, expect := openDesk(t)
+	expect(fundBuyer, "outcome settled", "")
+	for name, rights := range map[string]string{"anna": "instruct", "ben": "approve --unlimited", "cleo": "instruct --unlimited"} {
+		key := expect("keygen user --plain --member 2 --out "+name+".key", "", "")
+		expect(fmt.Sprintf("user add --key 2.key --ref U-%s --name %[1]s --prefix %[1]s --accounts 0 --role %s --public-key %s", name, rights, key), "settled", "")
+	}
+	expect("transfer --key 1.key --key anna.key --hold --no-wait "+smallSale, "awaiting approval", "")
+	expect("open --key 2.key --ref O-1 --account 2/OTHER", "outcome settled", "")
+	expect("approve T-1 --sender 1 --key ben.key", "outcome settled", "")
+	for _, account := range []string{"A", "B"} {
+		expect("cancel --key cleo.key --target T-1 --target-sender 1 --no-wait", "cancellation requested", "")
+		expect("open --key 2.key --ref O-"+account+" --account 2/"+account, "outcome settled", "")
+	}
+}
