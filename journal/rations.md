@@ -1,0 +1,33 @@
+# Rations: a backlog waits at the desks
+
+**The problem** is [bug 1441](bugs/bug-1441-a-short-backlog-feeds-itself.md). It has two halves: nothing may be refused, and the clock must catch up. Payments stop waiting only once a block finds the clock idle.
+
+## Options
+
+| | |
+|---|---|
+| Stop a member at half its room | Kept, for the first half. By reasoning it is not enough: the clock then always has half a room before it, and the network stays at the clock's rate. |
+| Stop a member until none of its own wait | Not built. Two members take turns to refill the clock, and one waiting transfer would block all of a custodian's others for a night. |
+| Let each waiting instruction bring its work to the budget | Not built. A full block would give its closing block about 8 s of work, which everybody's transfers wait for. With a cap it gains at most twice. |
+| A ration for all, below the clock's slowest pace | Kept. It counts only what really waited, and shares by equal portions. Overshoot is a debt, so large envelopes at many relays don't defeat it. |
+| Discount a purchase whose seller can't deliver | Not built. It would spare this workload and no other, and needs an index from a position to its pressing trades. |
+
+Relays can't see each other's queues, so each multiplies its own by up to 16, and the second half of the room is slack.
+
+To keep to half of 131,072 all day would hold one member to about 25,000 a second. So version 5 has room for 2^20 and 2^22, and older versions keep to theirs only in and just before a backlog. The price: with a faulty relay's help, four members can fill the network's room, where it took eight, and it is four times as large.
+
+## Measured
+
+Four validators and the desks shared four cores, on a machine that others were using.
+
+| The bug's case, at 85,000 a second | Refused | Late, from 5 s after the night | The night took | The machine's load |
+|---|---|---|---|---|
+| 0.3 | 2,616,556 | 368,432 | 13 s | about 45 |
+| Rations from final blocks | 0 | 820,607 | 10 s | about 45 |
+| Rations from executed blocks | 0 | 0 | 4 s | about 20 |
+
+The last two differ in the machine's load too, so the table doesn't show what the earlier start gains by itself. In a trace of the second, 347,000 payments had begun to wait before the relays stopped, and the clock took 6 s over them. The desks' backlog then drains at the machine's spare rate, and on a crowded one that is late.
+
+One member's 1,500,000 payments, offered within 5 s, were all answered after 17.0, 16.0 and 16.1 s by 0.3, and after 16.3, 16.2 and 16.1 s with the rations. The runs alternated.
+
+In the simulator's property, without the rations, two of three networks refused 12,700 and 21,023 payments, and none recovered. With them the longest wait is 7.5 s.
