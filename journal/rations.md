@@ -30,4 +30,6 @@ The last two differ in the machine's load too, so the table doesn't show what th
 
 One member's 1,500,000 payments, offered within 5 s, were all answered after 17.0, 16.0 and 16.1 s by 0.3, and after 16.3, 16.2 and 16.1 s with the rations. The runs alternated.
 
+Offered 340,000 a second for 12 s, with the default quotas, the same purchases and the night, all 4,080,000 payments settled within 48 s. The night took 21 s.
+
 In the simulator's property, without the rations, two of three networks refused 12,700 and 21,023 payments, and none recovered. With them the longest wait is 7.5 s.
