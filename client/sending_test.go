@@ -49,6 +49,8 @@ type model struct {
 	// capacity is how many submissions a block holds, and skew how far ahead the chain's clock is.
 	capacity int
 	skew     time.Duration
+	// decision is how long a block takes from its opening to its receipts. It is under modelInterval.
+	decision time.Duration
 
 	submitted, proposable map[*submission]time.Time
 	block                 []*submission
@@ -62,7 +64,7 @@ type model struct {
 
 func newModel(t *testing.T, relays int) *model {
 	m := &model{
-		Client: offlineClient(), t: t, start: time.Now(), capacity: 1 << 30,
+		Client: offlineClient(), t: t, start: time.Now(), capacity: 1 << 30, decision: modelDecision,
 		submitted: map[*submission]time.Time{}, proposable: map[*submission]time.Time{},
 	}
 	m.simulation = &Simulation{Now: time.Now, Random: rand.New(rand.NewPCG(1, 0))}
@@ -89,7 +91,7 @@ func (m *model) step() {
 	case 0:
 		m.block = slices.DeleteFunc(slices.Clone(m.queue), func(s *submission) bool { return !m.isReplicated(s) })
 		m.block = m.block[:min(len(m.block), m.capacity)]
-	case modelDecision:
+	case m.decision:
 		m.finalize(now)
 	}
 	m.countCopies()
@@ -109,7 +111,7 @@ func (m *model) isReplicated(s *submission) bool {
 }
 
 func (m *model) finalize(now time.Time) {
-	block := &receipt.Block{Height: m.final + 1, Time: uint64(now.Add(m.skew - modelDecision).UnixMilli())}
+	block := &receipt.Block{Height: m.final + 1, Time: uint64(now.Add(m.skew - m.decision).UnixMilli())}
 	for _, s := range m.block {
 		m.answeredAt = now
 		m.accept(nil, claim{submission: s, item: s.items[0], receipt: &receipt.Receipt{Outcome: instruction.Settled, Block: block}}, now)

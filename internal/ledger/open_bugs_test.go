@@ -94,3 +94,21 @@ func TestATradeMayComeAfterOneThatSettledLongAgo(t *testing.T) {
 		t.Errorf("it has had %q", s.play.fates["second"])
 	}
 }
+
+func TestALinkedTradeWithinOneCashAccountNeedsItsCover(t *testing.T) {
+	if openbug.Fails(t, 1561, `with its link it has had "settled`) {
+		return
+	}
+	const sale = "sale DVP 0>0/client bond=1 EUR=9000000000_00 wait"
+	fate := func(lines string) string {
+		s := newScript(t, math.MaxInt)
+		s.block("1s", "open OPEN >0/client\nshare SHARE_CASH 0/client>0")
+		s.block("2s", lines)
+		return s.play.fates["sale"]
+	}
+	if alone, linked := fate(sale), fate(sale+" with=fee\nfee PAY 0>2 EUR=1 wait with=sale"); alone != "" {
+		t.Errorf("even alone it has had %q", alone)
+	} else if linked != "" {
+		t.Errorf("alone it waits for cash, but with its link it has had %q", linked)
+	}
+}

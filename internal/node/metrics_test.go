@@ -10,6 +10,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 func TestTradesThatSettleInAClosingBlockAreCounted(t *testing.T) {
@@ -29,6 +30,23 @@ func TestTheFinalHeightIsLeftOutWhileItMayHaveFallen(t *testing.T) {
 	for _, status.Unsure = range []bool{true, false} {
 		if given := len(must.Get(registry.Gather())) > 0; given == status.Unsure {
 			t.Errorf("while unsure is %t, it is given: %t", status.Unsure, given)
+		}
+	}
+}
+
+func TestAStandbysFinalHeightDoesNotFallWhenItLosesItsDisk(t *testing.T) {
+	if openbug.Fails(t, 1562, "has fallen to 0") {
+		return
+	}
+	var highest float64
+	for _, onDisk := range []uint64{207, 0} {
+		status, registry := api.Status{Unsure: true, CatchUp: api.Progress{Height: onDisk, Target: 207}}, prometheus.NewRegistry()
+		registry.MustRegister(finalHeight(func() api.Status { return status }, func() bool { return true }))
+		for _, family := range must.Get(registry.Gather()) {
+			given := family.GetMetric()[0].GetGauge().GetValue()
+			if highest = max(highest, given); given < highest {
+				t.Errorf("it was %v, and has fallen to %v", highest, given)
+			}
 		}
 	}
 }

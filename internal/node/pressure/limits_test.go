@@ -5,6 +5,8 @@ import (
 	"testing"
 	"testing/fstest"
 	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 func TestTheTightestLimitsOfTheControlGroupsCount(t *testing.T) {
@@ -56,5 +58,27 @@ func TestAContainerHasNoMoreTimeToSpareThanItsQuotaLeaves(t *testing.T) {
 		if after := spare() - time.Hour; limited != 200*time.Millisecond || after != 700*time.Millisecond {
 			t.Errorf("%q: it has %v to spare, and then %v", groups, limited, after)
 		}
+	}
+}
+
+func TestAUsedQuotaIsSeenWhereItsAccountIsMountedApart(t *testing.T) {
+	if openbug.Fails(t, 1526, "it has 1s to spare") {
+		return
+	}
+	root, now, idle := fstest.MapFS{}, time.Now(), time.Duration(0)
+	for file, text := range map[string]string{
+		"proc/self/cgroup": "3:cpuacct:/\n2:cpu:/\n",
+		"proc/self/mountinfo": "31 25 0:27 / /sys/fs/cgroup/cpu rw - cgroup cgroup rw,cpu\n" +
+			"32 25 0:28 / /sys/fs/cgroup/cpuacct rw - cgroup cgroup rw,cpuacct\n",
+		"sys/fs/cgroup/cpu/cpu.cfs_quota_us":  "50000\n",
+		"sys/fs/cgroup/cpu/cpu.cfs_period_us": "100000\n",
+		"sys/fs/cgroup/cpuacct/cpuacct.usage": "0\n",
+	} {
+		root[file] = &fstest.MapFile{Data: []byte(text)}
+	}
+	spare := spareIn(root, func() time.Duration { return idle }, func() time.Time { return now })
+	root["sys/fs/cgroup/cpuacct/cpuacct.usage"].Data, now, idle = []byte("500000000\n"), now.Add(time.Second), time.Second
+	if got := spare(); got != 0 {
+		t.Errorf("with its whole quota used, it has %v to spare", got)
 	}
 }

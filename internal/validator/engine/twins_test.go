@@ -208,3 +208,24 @@ func TestBesideALedgerNodeOfAnOlderBuildOnlyTheValidatorsLinksCount(t *testing.T
 		}
 	}
 }
+
+// Either ledger node needs 5 s for the block, and answers no ping meanwhile. A standby executes only final blocks, so it answers.
+func TestTwinsGetThroughABlockThatIsSlowOnBoth(t *testing.T) {
+	if openbug.Fails(t, 1516, "after [0-9]+ takeovers the block is not executed") {
+		return
+	}
+	pair, takeovers := twinsAt(10, 10), 0
+	pair.unanswered = true
+	for worked := time.Duration(0); worked < 5*time.Second; worked += reviewGap {
+		active := pair.twins.active
+		if pair.play(reviewGap); pair.twins.active == active {
+			continue
+		}
+		if worked, takeovers = 0, takeovers+1; takeovers == 20 {
+			t.Fatalf("after %d takeovers the block is not executed", takeovers)
+		}
+		afresh := &Twin{LedgerLink: active.LedgerLink}
+		pair.twins.Join(pair.now, afresh)
+		pair.twins.Hear(pair.now, afresh, progress(10, true), link.Listening{Address: "afresh:1"})
+	}
+}
