@@ -1,0 +1,9 @@
+# Bug 1516: one slow block makes twins replace each other again and again
+
+**Open.** Found by a model-run review of the code.
+
+**How it shows.** A block that took 9 s without standbys caused 17 to 49 takeovers with them, and took 37 s to over a minute. It had 4,000 `ASSIGN`s, which have become cheap since, so real processes now need another slow block to show it.
+
+**Cause.** A ledger node answers a ping only once its earlier jobs have ended, and `Twins.review` calls 3 s of that silence. The standby executes only final blocks, so it answers, takes over, and begins the same block.
+
+**Test.** `TestTwinsGetThroughABlockThatIsSlowOnBoth` is expected to fail. It runs the real `Twins`, with a model of the two ledger nodes.
