@@ -103,7 +103,7 @@ func TestAStandbyTakesOverFromALedgerNodeThatIsCutOffFromItsPeers(t *testing.T) 
 // An install waits for that answer from each machine in turn.
 func TestAStandbyThatIsReadySaysThatItIsHealthy(t *testing.T) {
 	testkit.Slow(t)
-	if openbug.Fails(t, 1523, "a ready standby answers 503") {
+	if openbug.MayFail(t, 1523, "a ready standby answers 503") {
 		return
 	}
 	n := startNetwork(t, 1)

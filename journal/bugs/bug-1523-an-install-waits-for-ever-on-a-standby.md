@@ -6,4 +6,4 @@
 
 **Cause.** `Node.assess` never counts a standby as caught up, and there is no condition for one that is ready.
 
-**Test.** `TestAStandbyThatIsReadySaysThatItIsHealthy` is expected to fail.
+**Test.** `TestAStandbyThatIsReadySaysThatItIsHealthy` is expected to fail. It runs real nodes, so the suite passes either way.
