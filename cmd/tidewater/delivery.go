@@ -91,7 +91,7 @@ func (d *delivery) send(command *cobra.Command, in instruction.Instruction, sign
 func (d *delivery) concludeRepeat(command *cobra.Command, c *client.Client, r *receipt.Receipt, signer instruction.Signer) error {
 	ctx, cancel := context.WithTimeout(command.Context(), d.timeout)
 	defer cancel()
-	j := newJudge(ctx, command.ErrOrStderr(), c, signer, r.Instruction.Target)
+	j := newJudge(ctx, d.timeout, c, signer, r.Instruction.Target)
 	target, err := j.repeat(ctx, r)
 	if target == nil {
 		return errors.Join(d.conclude(command, c, r), err)

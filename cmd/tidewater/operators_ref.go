@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
@@ -23,19 +24,34 @@ import (
 // isAnyOperators reports whether any operator can be the sender of a kind.
 func isAnyOperators(kind instruction.Kind) bool { return kind.ByOperators() && !kind.IsBySupervisor() }
 
-// firstUseOfOperation returns the receipt of the same operation under one of the signer's refs, whoever sent it, or nil.
+// cosignedSearch is how long an operator's history is searched for an operation that it has cosigned. A suspension must not wait
+// for an archive, or for a large member's whole past.
+const cosignedSearch = 3 * time.Second
+
+// firstUseOfOperation returns the receipt of the same operation under the same ref that the signer has signed, whoever sent it, or nil.
 func firstUseOfOperation(ctx context.Context, c *client.Client, signer instruction.Signer, in instruction.Instruction) (*receipt.Receipt, error) {
 	status, err := c.Status(client.AllowStale(ctx), signer, in.Ref)
-	if status.Receipt == nil {
+	isSame := func(r *receipt.Receipt) bool {
+		in.By = r.Instruction.By
+		return in.SameTerms(&r.Instruction)
+	}
+	if status.Receipt != nil && isSame(status.Receipt) {
+		return status.Receipt, nil
+	} else if status.Receipt != nil {
+		err = nil
+	} else if err != nil && !errors.Is(err, client.ErrPruned) {
 		return nil, err
 	}
-	if in.By = status.Receipt.Instruction.By; !in.SameTerms(&status.Receipt.Instruction) {
-		return nil, nil
+	ctx, cancel := context.WithTimeout(client.AllowStale(ctx), cosignedSearch)
+	defer cancel()
+	cosigned, _ := searchEndings(ctx, c, signer, in.Ref) // What it leaves unread is the rest of bug 1503.
+	if at := slices.IndexFunc(cosigned[in.Ref], func(r *receipt.Receipt) bool { return r.Outcome == instruction.Settled && isSame(r) }); at >= 0 {
+		return cosigned[in.Ref][at], nil
 	}
-	return status.Receipt, nil
+	return nil, err
 }
 
-// checkNotSentBefore is for an operator that is to cosign under another ref.
+// checkNotSentBefore is for an operator that is to draft, or to cosign under another ref.
 func checkNotSentBefore(ctx context.Context, c *client.Client, signer instruction.Signer, in *instruction.Instruction) error {
 	if !isAnyOperators(in.Kind) {
 		return nil

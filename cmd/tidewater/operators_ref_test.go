@@ -5,6 +5,9 @@ import (
 	"testing"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api/apitest"
+	"github.com/tidewater-clearing/tidewater/internal/testkit"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 func TestAnOperationsRefDoesNotDependOnWhoSignsFirst(t *testing.T) {
@@ -37,4 +40,40 @@ func TestAnAmendmentsRefDoesNotDependOnWhoSignsFirst(t *testing.T) {
 	retracted := serialIn(expect("set-stake 1=300 --ref E --key 0.key --key 1.key", "outcome settled", ""))
 	expect("retract --ref R --key 0.key --key 1.key --serial "+retracted, "outcome settled", "")
 	expect("set-stake 1=300 --ref E --key 3.key --key 1.key", "", "was retracted")
+}
+
+// reinstateByDraft has operator 1 cosign the reinstatement R-1 under a ref of its own. The member is then suspended again.
+func reinstateByDraft(expect func(line, printed, failure string) string) {
+	expect("suspend --ref S-1 --member 2 --key 0.key --key 1.key", "outcome settled", "")
+	expect("reinstate --ref R-1 --member 2 --key 0.key --draft first", "", "")
+	expect("cosign first --key 1.key --ref C-1 --submit", "outcome settled", "")
+	expect("suspend --ref S-2 --member 2 --key 0.key --key 1.key", "outcome settled", "")
+}
+
+func TestAnOperatorDoesNotSignAgainWhatItHasCosigned(t *testing.T) {
+	_, expect := openDesk(t)
+	reinstateByDraft(expect)
+	moveToAnotherMachine(t)
+	expect("reinstate --ref R-1 --member 2 --key 1.key --key 3.key", "sender 0", "")
+	expect("reinstate --ref R-1 --member 2 --key 1.key --draft again", "", "ref already used")
+	expect("reinstate --ref R-1 --member 2 --key 3.key --draft again", "", "")
+	expect("cosign again --key 1.key --ref C-2 --submit", "", "ref already used")
+	expect("transfer --key 2.key --ref T --from 2/0 --to 1/0"+bonds+"1", "", "suspended")
+}
+
+func TestAnOperatorDoesNotSignAgainWhatItHasCosignedInABlockThatIsPruned(t *testing.T) {
+	testkit.Slow(t)
+	if openbug.Fails(t, 1503, "the later suspension is lifted") {
+		return
+	}
+	chain := apitest.StartPruning(t, 2, 0, func(file *genesis.File) { file.Parameters.CheckpointInterval = 8 })
+	expect := openDeskOn(t, chain)
+	reinstateByDraft(expect)
+	for _, node := range chain.Nodes {
+		awaitPruning(t, node)
+	}
+	_, _ = runLine(t.Context(), "reinstate --ref R-1 --member 2 --key 1.key --key 3.key")
+	if _, err := runLine(t.Context(), "transfer --key 2.key --ref T --from 2/0 --to 1/0"+bonds+"1"); err == nil {
+		t.Error("the later suspension is lifted")
+	}
 }

@@ -79,6 +79,7 @@ killed at any moment: send the same request again, and nothing settles twice.`,
 	flags.StringVar(&s.agentURL, "agent-url", "", agentURLUsage)
 	flags.BoolVar(&s.exactRefs, "exact-refs", false, "take refs such as 0042: you vouch that your programs never spell one in two ways")
 	s.spelling.addFlag(command)
+	flags.BoolVar(&s.ownRefs, "own-refs", false, ownRefsUsage)
 	s.addDispatchKey(command)
 	s.addFlags(command)
 	flags.MarkHidden("json")
@@ -93,6 +94,7 @@ type deskService struct {
 	life      time.Duration
 	agentURL  string
 	exactRefs bool
+	ownRefs   bool
 	spelling  spelling
 	signers   []instruction.Signer
 	client    *client.Client
@@ -153,7 +155,7 @@ func (s *deskService) submit(x *service.Exchange) error {
 	if err := bulk.CheckRefs(lines); err != nil && !s.exactRefs {
 		return service.Invalid(fmt.Errorf("nothing was sent this time, since refs could come again in another spelling, as 42 for 0042:\n%w\n%s", err, adviceOnServedRefs))
 	}
-	f := fileSubmission{desk: s.desk, signer: s.signers[0], agentURL: s.agentURL, options: bulk.Options{Life: s.life, Progress: func(int) {}}}
+	f := fileSubmission{desk: s.desk, signer: s.signers[0], agentURL: s.agentURL, ownRefs: s.ownRefs, options: bulk.Options{Life: s.life, Progress: func(int) {}}}
 	if err := f.askAgent(ctx, lines); errors.Is(err, errNoHashes) {
 		return service.Invalid(fmt.Errorf("nothing was sent: %w", err))
 	} else if err != nil {

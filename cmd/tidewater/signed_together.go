@@ -3,8 +3,8 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
-	"time"
 
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -14,20 +14,20 @@ import (
 // A key that signs together with the sender's has no ref of its own, and knows the trade by the sender's. The ledger keeps no
 // list of such trades once they have ended, so only the member's history shows them.
 
-const (
-	// leastSearched is how many of its newest outcomes are searched, unless the nodes have pruned them. Older ones are
-	// searched for furtherSearch.
-	leastSearched = 1 << 16
-	furtherSearch = 5 * time.Second
-	firstSpan     = 1024
-)
+const firstSpan = 1024
 
 // isKnownByAnothersRef reports whether a member has signed another's instruction, and may call it by that one's ref.
 func isKnownByAnothersRef(in *instruction.Instruction, member uint64) bool {
 	return in.Sender() != member && in.IsSignedBy(member) && in.RefOf(member) != in.Ref
 }
 
-// An endingSearch reads a member's history from its newest outcome back, for the endings of such instructions.
+// isSignedTogether reports whether a member has signed another's instruction under no ref of its own.
+func isSignedTogether(in *instruction.Instruction, member uint64) bool {
+	return isKnownByAnothersRef(in, member) && in.RefOf(member) == ""
+}
+
+// An endingSearch reads a member's history from its newest outcome back, for the endings of instructions that it knows by
+// another's ref.
 type endingSearch struct {
 	client *client.Client
 	signer instruction.Signer
@@ -37,30 +37,28 @@ type endingSearch struct {
 	unread uint64
 }
 
-func searchEndings(ctx context.Context, c *client.Client, signer instruction.Signer, refs []string) (*endingSearch, error) {
+// searchEndings fails unless it has read the whole history. Even then it returns what it has found.
+func searchEndings(ctx context.Context, c *client.Client, signer instruction.Signer, refs ...string) (found map[string][]*receipt.Receipt, err error) {
 	s := &endingSearch{client: c, signer: signer, found: map[string][]*receipt.Receipt{}}
 	for _, ref := range refs {
 		s.found[ref] = nil
 	}
-	total, err := s.read(ctx, receipt.Cursor{Height: math.MaxInt64}, math.MaxUint64)
-	if err != nil {
+	if s.unread, err = s.read(ctx, receipt.Cursor{Height: math.MaxInt64}, math.MaxUint64); err != nil {
 		return nil, err
 	}
-	s.unread = total
-	if err := s.goBackTo(ctx, total-min(total, leastSearched)); err != nil && !errors.Is(err, client.ErrPruned) {
-		return nil, err
-	}
-	further, cancel := context.WithTimeout(ctx, furtherSearch)
-	defer cancel()
-	for least := uint64(0); least < s.unread; { // This halves its way to the oldest outcome that the nodes keep.
+	err = s.goBackTo(ctx, 0)
+	for least := uint64(1); errors.Is(err, client.ErrPruned) && least < s.unread; { // This halves its way to the oldest outcome that the nodes keep.
 		target := least + (s.unread-least)/2
-		if err := s.goBackTo(further, target); errors.Is(err, client.ErrPruned) {
+		if failure := s.goBackTo(ctx, target); errors.Is(failure, client.ErrPruned) {
 			least = target + 1
-		} else if err != nil {
+		} else if failure != nil {
 			break
 		}
 	}
-	return s, nil
+	if err != nil {
+		err = fmt.Errorf("your first %d outcomes were not searched: %w", s.unread, err)
+	}
+	return s.found, err
 }
 
 // goBackTo searches the outcomes from a number on, in growing spans, the newest first.

@@ -176,7 +176,9 @@ func (s *submission) signedSince() int64 {
 // write saves the instruction as a draft, or with --sign-only prints it, and doesn't send it.
 func (s *submission) write(command *cobra.Command, in instruction.Instruction, signers []instruction.Signer) error {
 	if s.draft != "" {
-		s.reserve(command, &in, signers)
+		if err := s.reserve(command, &in, signers); err != nil {
+			return fmt.Errorf("nothing was signed: %w", err)
+		}
 	}
 	draft, err := s.signDraft(in, s.signedSince(), signers)
 	if err != nil {
@@ -190,15 +192,25 @@ func (s *submission) write(command *cobra.Command, in instruction.Instruction, s
 }
 
 // reserve makes a draft last until its expiry. A machine that is offline can still write one, which is as safe.
-func (s *submission) reserve(command *cobra.Command, in *instruction.Instruction, signers []instruction.Signer) {
+// It fails only for an operation that the drafter has signed before, for another sender.
+func (s *submission) reserve(command *cobra.Command, in *instruction.Instruction, signers []instruction.Signer) error {
 	sender := max(0, slices.IndexFunc(signers, func(signer instruction.Signer) bool { return signer.Member == in.Sender() }))
 	signer := signers[sender].Under("", 0) // A cosigner is the sender of its reservation.
-	err := s.ifOnline(command, func(ctx context.Context, c *client.Client) error { return c.Reserve(ctx, signer, in) })
-	if err != nil {
+	var repeat *client.RefUsedError
+	err := s.ifOnline(command, func(ctx context.Context, c *client.Client) error {
+		if errors.As(checkNotSentBefore(ctx, c, signer, in), &repeat) {
+			return nil
+		}
+		return c.Reserve(ctx, signer, in)
+	})
+	if repeat != nil {
+		return fmt.Errorf("member %d's %w", signer.Member, printableError{repeat})
+	} else if err != nil {
 		command.PrintErrf("warning: the ref may not be reserved (%s). If the draft is then turned away with CHECK_HISTORY, draft it again under the same ref.\n", printable(err.Error()))
 	} else if signer.Member != in.Sender() && in.Checked == 0 {
 		command.PrintErrf("note: only member %d can check its own ref. Unless its refs rise, it must write this draft itself, or the draft is turned away with CHECK_HISTORY.\n", in.Sender())
 	}
+	return nil
 }
 
 const onlinePatience = 5 * time.Second

@@ -58,6 +58,7 @@ undone its refusal, and --receipts has that.`,
 	flags.StringArrayVar(&f.keys, "key", nil, "your key `FILE`; repeat it for each other member that signs")
 	flags.BoolVar(&f.dryRun, "dry-run", false, "check the file and print its totals, but send nothing")
 	flags.BoolVar(&f.exactRefs, "exact-refs", false, "take refs that a spreadsheet could change: you vouch that none has")
+	flags.BoolVar(&f.ownRefs, "own-refs", false, ownRefsUsage)
 	flags.BoolVar(&f.options.InOrder, "in-order", false, "wait for each line's receipt before sending the next, which takes seconds a line")
 	flags.DurationVar(&f.options.Life, "expires-in", client.DefaultLife, "lines that reach no block by then are expired, and those without dates or waiting lapse then")
 	flags.StringVar(&f.receipts, "receipts", "", "add the receipts to this `PATH`: one file if it ends in .jsonl, or else a directory of line-N.json; none is ever replaced")
@@ -87,6 +88,8 @@ type fileSubmission struct {
 	// If receipts are kept, they go into either allReceipts or folder.
 	allReceipts *receiptfile.Writer
 	folder      *receiptfile.Folder
+	// ownRefs is the judge's meansOwnRefs.
+	ownRefs bool
 }
 
 type tally struct {
@@ -284,21 +287,26 @@ func (f *fileSubmission) note(answer bulk.Answer) error {
 
 // noteVoids judges the VOID lines as the command void does. It comes last, since other lines may end or add cosigned trades.
 func (f *fileSubmission) noteVoids(ctx context.Context, c *client.Client, answers []bulk.Answer) (err error) {
-	ctx, cancel := context.WithTimeout(ctx, f.timeout)
-	defer cancel()
 	refs := make([]string, len(answers))
 	for i, answer := range answers {
 		refs[i] = f.tally.Lines[answer.Index].Ref
 	}
-	j, t := newJudge(ctx, os.Stderr, c, f.signer, refs...), &f.tally
+	j, t := newJudge(ctx, f.timeout, c, f.signer, refs...), &f.tally
+	j.meansOwnRefs = f.ownRefs
 	for _, answer := range answers {
 		if answer.Err != nil {
 			err = cmp.Or(err, f.note(answer))
 			continue
 		}
 		line, r := &t.Lines[answer.Index], answer.Receipt
+		ctx, cancel := context.WithTimeout(ctx, f.timeout)
+		verdict := j.void(ctx, r)
+		if cancel(); isUnanswered(verdict) {
+			line.Error, err = verdict.Error(), cmp.Or(err, f.keep(line, r))
+			continue
+		}
 		line.Outcome, line.Height, t.Unknown = r.Outcome.String(), r.Height, t.Unknown-1
-		if verdict := j.void(ctx, r); verdict != nil {
+		if verdict != nil {
 			line.Outcome, line.FirstOutcome, line.Error = errNotVoided.Error(), line.Outcome, strings.TrimPrefix(verdict.Error(), errNotVoided.Error()+": ")
 			t.Refused, t.unvoided = t.Refused+1, t.unvoided+1
 		} else if was, isUndone := f.undone[answer.Index]; isUndone {

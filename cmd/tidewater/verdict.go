@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"sync"
 	"time"
@@ -24,37 +23,51 @@ type judge struct {
 	signer instruction.Signer
 	// cosigned returns the open trades that the member has cosigned, and that have one of the judged refs as their sender's.
 	cosigned func() (map[string]client.OpenTrade, error)
-	// ended is the same for those that have ended.
-	ended func() (*endingSearch, error)
+	// ended is searchEndings for the judged refs.
+	ended func() (map[string][]*receipt.Receipt, error)
 	// olderCosignatures is checkNoOlderCosignatures.
 	olderCosignatures func() error
+	// meansOwnRefs says that the user has signed no other member's trade of these refs, so that the history is not searched.
+	meansOwnRefs bool
 }
 
-// newJudge returns a judge of some refs. It asks about them all at once, within ctx.
-func newJudge(ctx context.Context, notes io.Writer, c *client.Client, signer instruction.Signer, refs ...string) judge {
+const ownRefsUsage = "you vouch that your key has signed no other member's trade with a ref that you void, so your history is not searched"
+
+// newJudge returns a judge of some refs. It asks about them all at once, and gives each question so much time.
+func newJudge(ctx context.Context, patience time.Duration, c *client.Client, signer instruction.Signer, refs ...string) judge {
 	cosigned := sync.OnceValues(func() (map[string]client.OpenTrade, error) {
-		found := map[string]client.OpenTrade{}
-		for some := range slices.Chunk(refs, client.MaxFilterRefs) {
-			open, err := c.FindOpenTrades(ctx, signer, client.TradeFilter{Refs: some})
-			if err != nil {
-				return nil, err
-			}
-			for _, t := range open.Trades {
-				if in := &t.Instruction; isKnownByAnothersRef(in, signer.Member) {
-					found[in.Ref] = t
-				}
+		return findCosigned(ctx, patience, c.FindOpenTrades, signer, refs)
+	})
+	ended := sync.OnceValues(func() (map[string][]*receipt.Receipt, error) {
+		ctx, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		return searchEndings(ctx, c, signer, refs...)
+	})
+	olderCosignatures := sync.OnceValue(func() error {
+		ctx, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		return checkNoOlderCosignatures(ctx, c)
+	})
+	return judge{client: c, signer: signer, cosigned: cosigned, ended: ended, olderCosignatures: olderCosignatures}
+}
+
+type tradeFinder func(context.Context, instruction.Signer, client.TradeFilter) (client.OpenTrades, error)
+
+func findCosigned(ctx context.Context, patience time.Duration, find tradeFinder, signer instruction.Signer, refs []string) (map[string]client.OpenTrade, error) {
+	found := map[string]client.OpenTrade{}
+	for some := range slices.Chunk(refs, client.MaxFilterRefs) {
+		ctx, cancel := context.WithTimeout(ctx, patience)
+		open, err := find(ctx, signer, client.TradeFilter{Refs: some})
+		if cancel(); err != nil {
+			return nil, err
+		}
+		for _, t := range open.Trades {
+			if in := &t.Instruction; isKnownByAnothersRef(in, signer.Member) {
+				found[in.Ref] = t
 			}
 		}
-		return found, nil
-	})
-	ended := sync.OnceValues(func() (*endingSearch, error) {
-		search, err := searchEndings(ctx, c, signer, refs)
-		if err == nil && search.unread > 0 {
-			fmt.Fprintf(notes, "note: your first %d outcomes were not searched for a trade that you signed together with its sender, under the sender's ref.\n", search.unread)
-		}
-		return search, err
-	})
-	return judge{c, signer, cosigned, ended, sync.OnceValue(func() error { return checkNoOlderCosignatures(ctx, c) })}
+	}
+	return found, nil
 }
 
 var errNotVoided = errors.New("not voided")
@@ -98,14 +111,21 @@ func (j judge) checkNotCosigned(ref string, request instruction.Kind) error {
 		return fmt.Errorf("member %d's %v of that ref, which you have cosigned, is still %q. To cancel, hold or release it, give --target-sender %[1]d",
 			t.Instruction.Sender(), t.Instruction.Kind, t.Step.String())
 	}
-	search, err := j.ended() // This comes second, so that it has a trade that ends meanwhile.
-	if err != nil {
-		return fmt.Errorf("it is not known whether another member's trade of that ref, which you may have cosigned, has settled: %w", err)
+	if j.meansOwnRefs {
+		return nil
 	}
-	for _, r := range search.found[ref] {
+	endings, err := j.ended() // This comes second, so that it has a trade that ends meanwhile.
+	for _, r := range endings[ref] {
+		if !isSignedTogether(&r.Instruction, j.signer.Member) { // The member has its own ref for this one.
+			continue
+		}
 		if request == instruction.Cancel && mayHaveMoved(r) || request == instruction.Release && r.Outcome != instruction.Settled {
 			return fmt.Errorf("member %d's %v of that ref, which you have cosigned, is %q%s", r.Instruction.Sender(), r.Instruction.Kind, r.Outcome.String(), settledPart(r))
 		}
+	}
+	if err != nil {
+		return fmt.Errorf("it is not known whether your key has signed another member's trade of that ref together with its sender. That takes your whole history: "+
+			"give an archive or a longer --timeout. If you have signed none, give void or submit --own-refs, or a request --target-sender %d (%w)", j.signer.Member, err)
 	}
 	return nil
 }

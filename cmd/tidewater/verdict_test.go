@@ -1,12 +1,20 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"os"
+	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
+	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/cli"
 	"github.com/tidewater-clearing/tidewater/internal/cli/clitest"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api/apitest"
 	"github.com/tidewater-clearing/tidewater/internal/testkit"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
@@ -82,7 +90,7 @@ func openPruningDesk(t *testing.T, commands ...string) func(line, printed, failu
 }
 
 func TestVoidNeedsNoArchive(t *testing.T) {
-	openPruningDesk(t)("void --key 2.key --ref T-2", "outcome cancelled", "")
+	openPruningDesk(t)("void --key 2.key --ref T-2 --own-refs", "outcome cancelled", "")
 }
 
 func TestVoidKnowsOfASettledTradeThatWasCosignedOnAnotherMachine(t *testing.T) {
@@ -115,10 +123,62 @@ func TestVoidKnowsOfACosignedTradeBehindManyOutcomes(t *testing.T) {
 
 func TestVoidKnowsOfACosignedTradeWhoseBlockIsPruned(t *testing.T) {
 	testkit.Slow(t)
-	if openbug.Fails(t, 1460, `want "cosigned"`) {
+	expect := openPruningDesk(t)
+	clitest.WriteText(t, ".", "void.csv", "ref,kind\nT-1,VOID\n")
+	for _, line := range []string{"void --key 2.key --ref T-1", "submit void.csv --key 2.key"} {
+		if printed, err := runLine(t.Context(), line); cli.StatusOf(err) != cli.Undecided || strings.Contains(printed, "cancelled") {
+			t.Errorf("%s: %v\n%s", line, err, printed)
+		}
+	}
+	expect("submit void.csv --key 2.key", "were not searched", "undecided")
+}
+
+func TestVoidTakesATradeThatWasCosignedUnderAnOwnRefByThatRef(t *testing.T) {
+	_, expect := openDesk(t)
+	expect(fundBuyer, "outcome settled", "")
+	expect("transfer --key 1.key --key 2.key --cosigner-ref B-1 "+smallSale, "outcome settled", "")
+	expect("void --key 2.key --ref T-1", "outcome cancelled", "")
+	expect("void --key 2.key --ref B-1", "outcome settled", "not voided")
+}
+
+func TestAVoidLineIsUndecidedInAStall(t *testing.T) {
+	chain := apitest.Start(t, 2, withTrueInterval)
+	stop := chain.Run(50 * time.Millisecond)
+	expect := deskFor(t, chain)
+	clitest.WriteText(t, ".", "void.csv", "ref,kind\nT-1,VOID\n")
+	expect("submit void.csv --key 2.key", "1 settled", "")
+	stop()
+	time.Sleep(100 * time.Millisecond) // The newest block is no longer fresh.
+	expect("submit void.csv --key 2.key --timeout 1s", "0 refused", "1 of 1 lines are undecided")
+}
+
+func TestEachQuestionAboutAFileOfVoidsHasItsOwnTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		far := func(ctx context.Context, _ instruction.Signer, _ client.TradeFilter) (client.OpenTrades, error) {
+			time.Sleep(160 * time.Millisecond)
+			return client.OpenTrades{}, ctx.Err()
+		}
+		_, err := findCosigned(t.Context(), time.Minute, far, instruction.Signer{}, make([]string, 120_000))
+		must.Succeed(t, err)
+	})
+}
+
+func TestTheClientsVoidKnowsOfASettledTradeThatItsKeyHasSigned(t *testing.T) {
+	if openbug.Fails(t, 1460, "Void has the receipt of a VOID") {
 		return
 	}
-	openPruningDesk(t)("void --key 2.key --ref T-1", "", "cosigned")
+	chain, expect := openDesk(t)
+	expect(fundBuyer, "outcome settled", "")
+	expect("transfer --key 1.key --key 2.key "+smallSale, "outcome settled", "")
+	var nodes []client.Node
+	for _, node := range chain.Nodes {
+		nodes = append(nodes, client.Node{Address: node.Address})
+	}
+	c := must.Get(client.New(client.Options{Genesis: chain.Genesis, Nodes: nodes}))
+	defer c.Close()
+	if r, err := c.Void(t.Context(), ledgertest.Signer(2, 0), "T-1"); err == nil && r.Instruction.Kind == instruction.Void {
+		t.Error("Void has the receipt of a VOID")
+	}
 }
 
 // A relay that holds such an instruction can submit it later, just as this does.

@@ -14,6 +14,7 @@ import (
 type voiding struct {
 	delivery
 	key, ref string
+	ownRefs  bool
 }
 
 func newVoidCommand() *cobra.Command {
@@ -32,7 +33,8 @@ of that draft, and of any earlier one.
 
 If your key has signed together with the sender's, the trade has the sender's ref, and only the
 sender can void that. This then fails if that trade is open, or if your history shows that it has
-moved anything. It searches your last 65,536 outcomes, and more for 5 s, as far as nodes keep them.
+moved anything. If it can't read your whole history, for lack of an archive or of time, the status
+is 3. --own-refs leaves that search out.
 
 To withdraw your signature from another member's draft, void the ref that you gave to cosign. Before
 protocol version 4 a cosigner has no ref, so until a day after that upgrade this says so, and fails.
@@ -43,6 +45,7 @@ Your own ref is void all the same, and --receipt saves the proof.`,
 	}
 	command.Flags().StringVar(&v.key, "key", "", "your key `FILE`")
 	command.Flags().StringVar(&v.ref, "ref", "", "the `REF` to void")
+	command.Flags().BoolVar(&v.ownRefs, "own-refs", false, ownRefsUsage)
 	v.addFlags(command)
 	cli.Require(command, "key", "ref")
 	return command
@@ -60,7 +63,9 @@ func (v *voiding) void(command *cobra.Command) error {
 		} else if err != nil {
 			return err
 		}
-		verdict := newJudge(ctx, command.ErrOrStderr(), c, signer, v.ref).void(ctx, r)
+		j := newJudge(ctx, v.timeout, c, signer, v.ref)
+		j.meansOwnRefs = v.ownRefs
+		verdict := j.void(ctx, r)
 		if verdict != nil && !errors.Is(verdict, errNotVoided) { // To print its "cancelled" would mislead.
 			return errors.Join(verdict, saveJSON(v.receipt, r))
 		}

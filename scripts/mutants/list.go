@@ -255,7 +255,7 @@ var mutants = []mutant{
 	{"one node's step shows that a trade is open", "client/tally.go",
 		`hasStep && believes(t.knowNoLaterStep())`, `hasStep && believes(t.answered)`, []string{client}},
 	{"a block is fresh by the desk's clock alone", "client/clocks.go",
-		`return object.Len() == 0 ||`, `return true ||`, []string{client}},
+		`isFresh = object.Len() == 0 ||`, `isFresh = true ||`, []string{client}},
 	{"a feed ends at a stale head", "client/feed.go",
 		`freshnessOf(ctx).accepts(f.head, f.client)`, `true`, []string{"cmd/tidewater"}},
 	{"the gateway answers a query as of a stale block", "internal/desk/gateway/statements.go",
