@@ -52,7 +52,7 @@ func (o *outsidePayment) apply(command *cobra.Command, s *submission, in *instru
 	}
 	ctx, cancel := context.WithTimeout(command.Context(), s.timeout)
 	defer cancel()
-	return client.AskAgent(ctx, o.url, &signed)
+	return fromAgent(client.AskAgent(ctx, o.url, &signed))
 }
 
 var errNoHashes = errors.New("a line with an agent has no deliver_hash and return_hash: give those, or --agent-url")
@@ -70,7 +70,19 @@ func (f *fileSubmission) askAgent(ctx context.Context, lines []bulk.Line) error 
 	}
 	ctx, cancel := context.WithTimeout(ctx, f.timeout)
 	defer cancel()
-	return client.AskAgent(ctx, f.agentURL, sides...)
+	return fromAgent(client.AskAgent(ctx, f.agentURL, sides...))
+}
+
+// An agentError says that an agent has given no hashes. The run may be a repeat, so that is no refusal.
+type agentError struct{ error }
+
+func (e agentError) Unwrap() error { return e.error }
+
+func fromAgent(err error) error {
+	if err == nil {
+		return nil
+	}
+	return agentError{err}
 }
 
 func newStartPaymentCommand() *cobra.Command {

@@ -127,6 +127,13 @@ func amountOf(row *csvfile.Row, column, currencyColumn string) string {
 func fieldsOf(row *csvfile.Row) map[string]string {
 	fields := map[string]string{}
 	for column, text := range row.Filled {
+		if slices.Contains(truthColumns, column) {
+			isSet := row.Bool(column)
+			if !isSet && !countsIfFalse(column, row.Trimmed("kind")) {
+				continue // A spreadsheet may say FALSE on every line, whatever its kind.
+			}
+			text = strconv.FormatBool(isSet)
+		}
 		switch column {
 		case "quantity":
 			text = row.Number(column, 0)
@@ -136,12 +143,6 @@ func fieldsOf(row *csvfile.Row) map[string]string {
 			text = amountOf(row, column, "outside_currency")
 		case "trade_date", drafts.SettlementDate, drafts.RecordDate, drafts.ClosingDate, "maturity", "date", "give_up":
 			text = row.Date(column)
-		case "wait", "hold", "partial", "unsolicited", "no_claims", "link_colleague", "closing_leg", "unpaid":
-			isSet := row.Bool(column)
-			if !isSet && !countsIfFalse(column, row.Trimmed("kind")) {
-				continue // A spreadsheet may say FALSE on every line, whatever its kind.
-			}
-			text = strconv.FormatBool(isSet)
 		case "kind", "isin", "currency", "outside_currency":
 			text = strings.ToUpper(text)
 		case "from_account", "to_account": // take-over-list quotes a name that a spreadsheet would run.
@@ -158,6 +159,13 @@ func fieldsOf(row *csvfile.Row) map[string]string {
 	}
 	return fields
 }
+
+// IsEmptyIfFalse reports whether a column has truth values, and false in it says no more than an empty field does.
+func IsEmptyIfFalse(column, kindsName string) bool {
+	return slices.Contains(truthColumns, column) && !countsIfFalse(column, kindsName)
+}
+
+var truthColumns = []string{"wait", "hold", "partial", "unsolicited", "no_claims", "link_colleague", "closing_leg", "unpaid"}
 
 // countsIfFalse reports whether false in a column says something else than an empty field does. Dates imply waiting, and a
 // MODIFY leaves alone what it doesn't mention.

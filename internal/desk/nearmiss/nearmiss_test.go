@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 func side(kind instruction.Kind, ref string, change func(*instruction.Instruction)) *instruction.Instruction {
@@ -41,5 +42,28 @@ func TestTheNearestSideIsFoundAmongManyWithWhatDiffers(t *testing.T) {
 		if x.Remove(purchase); x.Nearest(sale) != nil {
 			t.Errorf("for %q it finds what has been removed", want)
 		}
+	}
+}
+
+func TestFindingASideAmongLikeOnesComparesFew(t *testing.T) {
+	if openbug.Fails(t, 1474, "comparisons for") {
+		return
+	}
+	const sides = 500
+	withDeal := func(i int) func(*instruction.Instruction) {
+		return func(in *instruction.Instruction) { in.Schedule.Matching.CommonRef = fmt.Sprint("deal-", i) }
+	}
+	x, compared := NewWholeIndex(genesis.Settlement{}), 0
+	for i := range sides {
+		x.Add(side(instruction.Deliver, fmt.Sprint(i), withDeal(i)))
+	}
+	for i := range sides {
+		purchase := side(instruction.Receive, "P", withDeal(i))
+		if _, other := x.Find(purchase, func(*instruction.Instruction) instruction.Instruction { compared++; return *purchase }); other == nil {
+			t.Fatalf("side %d is not found", i)
+		}
+	}
+	if compared > maxCompared*sides {
+		t.Errorf("it takes %d comparisons for %d sides", compared, sides)
 	}
 }

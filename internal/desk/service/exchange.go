@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/internal/desk/bulk"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/strictjson"
 )
 
@@ -21,6 +22,7 @@ const (
 	MaxInstructions = 10_000
 	// maxBytesAtOnce bounds the requests that are being served, of which each counts as leastWeight or more.
 	maxBytesAtOnce, leastWeight = 64 << 20, 4 << 10
+	maxDropped                  = 16 * MaxBytes
 	// patience is how long a caller may take to send its request, or to make room for more of the answer.
 	patience = time.Minute
 )
@@ -34,6 +36,7 @@ type Exchange struct {
 	Query url.Values
 
 	writer    http.ResponseWriter
+	body      *weighedBody
 	answering bool
 	// lines is nil unless the answer is a stream.
 	lines *bufio.Writer
@@ -51,8 +54,9 @@ func (x *Exchange) Flag(name string) (bool, error) {
 func (x *Exchange) Instructions() ([]map[string]string, error) {
 	control := http.NewResponseController(x.writer)
 	_ = control.SetReadDeadline(time.Now().Add(patience)) // If the connection has ended, the read says so.
-	text, err := io.ReadAll(http.MaxBytesReader(x.writer, x.Body, MaxBytes))
+	text, err := io.ReadAll(http.MaxBytesReader(x.writer, x.body, MaxBytes))
 	if errors.As(err, new(*http.MaxBytesError)) {
+		x.dropBody()
 		return nil, errTooLarge
 	} else if err != nil {
 		return nil, err
@@ -74,6 +78,12 @@ func (x *Exchange) Instructions() ([]map[string]string, error) {
 	return all, nil
 }
 
+// dropBody reads the rest of a body that is too large. Some clients read no answer until they have sent it all.
+func (x *Exchange) dropBody() {
+	_ = http.NewResponseController(x.writer).SetReadDeadline(time.Now().Add(patience))
+	_, _ = io.CopyN(io.Discard, x.Body, maxDropped) // A caller that goes on for longer is cut off.
+}
+
 // maxField is more than any field can hold. It keeps a fault's message short.
 const maxField = 1 << 10
 
@@ -88,7 +98,9 @@ func asFields(item any) (map[string]string, error) {
 		case string:
 			fields[name] = value
 		case bool:
-			fields[name] = strconv.FormatBool(value)
+			if kind, _ := object["kind"].(string); value || !bulk.IsEmptyIfFalse(name, kind) {
+				fields[name] = strconv.FormatBool(value)
+			}
 		case json.Number:
 			if number, err := strconv.ParseUint(string(value), 10, 64); err != nil || number >= 1<<53 {
 				return nil, fmt.Errorf("%.60s: a number must be whole, and in quotes from 2^53, where programs round; amounts are in minor units", name)
@@ -122,6 +134,7 @@ func (x *Exchange) Answer(body any) error { return json.NewEncoder(x).Encode(bod
 func (x *Exchange) Line(body any) error {
 	if x.lines == nil {
 		x.writer.Header().Set("Content-Type", "application/x-ndjson")
+		x.writer.Header().Set("X-Accel-Buffering", "no") // nginx would hold the lines until its buffer is full.
 		x.lines = bufio.NewWriterSize(x, 64<<10)
 	}
 	return json.NewEncoder(x.lines).Encode(body)

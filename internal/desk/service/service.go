@@ -13,6 +13,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/url"
 	"slices"
@@ -97,17 +98,38 @@ func (h *handler) serve(x *Exchange) (err error) {
 		}
 	}
 	if x.ContentLength > MaxBytes {
+		if x.Header.Get("Expect") == "" { // Otherwise the caller has yet to send it.
+			x.dropBody()
+		}
 		return errTooLarge
 	}
-	weight := max(x.ContentLength, leastWeight)
-	if x.ContentLength < 0 {
-		weight = MaxBytes
+	x.body = &weighedBody{ReadCloser: x.Body, room: h.room}
+	defer func() { h.room.Release(x.body.weight) }()
+	if err := x.body.weigh(max(x.ContentLength, leastWeight)); err != nil {
+		return err
 	}
-	if !h.room.TryAcquire(weight) {
+	return call.Serve(x)
+}
+
+// A weighedBody takes room as it is read, if it has given no length.
+type weighedBody struct {
+	io.ReadCloser
+	room         *semaphore.Weighted
+	read, weight int64
+}
+
+func (b *weighedBody) weigh(weight int64) error {
+	if weight > b.weight && !b.room.TryAcquire(weight-b.weight) {
 		return &Error{Status: http.StatusTooManyRequests, Err: errors.New("too much is on its way already: send this again")}
 	}
-	defer h.room.Release(weight)
-	return call.Serve(x)
+	b.weight = max(b.weight, weight)
+	return nil
+}
+
+func (b *weighedBody) Read(into []byte) (int, error) {
+	count, err := b.ReadCloser.Read(into)
+	b.read += int64(count)
+	return count, cmp.Or(b.weigh(b.read), err)
 }
 
 func (x *Exchange) fail(err error) {

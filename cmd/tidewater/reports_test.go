@@ -1,0 +1,81 @@
+package main
+
+import (
+	"encoding/csv"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tidewater-clearing/tidewater/client"
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/cli/clitest"
+	"github.com/tidewater-clearing/tidewater/internal/ledger"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api/apitest"
+	"github.com/tidewater-clearing/tidewater/internal/testkit"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
+)
+
+// Each page takes a round trip, and all of a listing's pages have 30 s.
+func TestAPageOfPledgesHasManyAccounts(t *testing.T) {
+	if openbug.Fails(t, 1475, "a page has 128 of") {
+		return
+	}
+	const accounts = 200
+	chain, expect := openDesk(t)
+	for _, line := range []string{"O-%d,OPEN,,,1,C-%[1]d,,,\n", "T-%d,FOP,1,0,1,C-%[1]d," + apitest.Bond + ",1,\n", "P-%d,PLEDGE,1,C-%[1]d,1,C-%[1]d~pledge~2," + apitest.Bond + ",1,2\n"} {
+		file := "ref,kind,from_member,from_account,to_member,to_account,isin,quantity,subject\n"
+		for i := range accounts {
+			file += fmt.Sprintf(line, i)
+		}
+		clitest.WriteText(t, ".", "lines.csv", file)
+		expect("submit lines.csv --key 1.key", fmt.Sprint(accounts, " settled"), "")
+	}
+	if page := must.Get(chain.Nodes[0].Ledger().ListPledged(ledger.Listing{Member: 2, Limit: 10_000})); len(page.Items) < accounts {
+		t.Errorf("a page has %d of %d pledges", len(page.Items), accounts)
+	}
+}
+
+func TestATakeOverListHasEveryPositionInLinesThatSubmitTakes(t *testing.T) {
+	if openbug.Fails(t, 1476, `(?s)a long name stops the list.*a line has the quantity`) {
+		return
+	}
+	l := takeOverList{accounts: instruction.Account{Member: 11, ID: "*"}, successor: 12, refs: "TO-", prefix: "11-"}
+	var list strings.Builder
+	if err := l.write(&list, []client.Position{{Account: strings.Repeat("N", 35), Asset: apitest.Bond, Quantity: 1}}); err != nil {
+		t.Errorf("a long name stops the list: %v", err)
+	}
+	must.Succeed(t, l.write(&list, []client.Position{{Account: "N", Asset: apitest.Bond, Quantity: 2e18}}))
+	if strings.Contains(list.String(), "2000000000000000000") {
+		t.Error("a line has the quantity 2e18, and an instruction must have under 1e18")
+	}
+}
+
+func TestTheForecastHasAWithdrawalThatAwaitsApprovalAsPending(t *testing.T) {
+	if openbug.Fails(t, 1481, "No cash is due to move") {
+		return
+	}
+	_, expect := openDesk(t)
+	expect("fund --key 2.key --ref F --to 2/0 --currency USD --amount 900", "outcome settled", "")
+	expect("user add --ref U --key 2.key --name anna --role instruct --public-key "+expect("keygen user --plain --member 2 --out anna.key", "", ""), "settled", "")
+	expect("withdraw --key anna.key --ref W --from 2/0 --currency USD --amount 500 --no-wait", "awaiting approval", "")
+	expect("forecast --key 2.key", "500.00", "")
+}
+
+func TestAQuietMembersExportNeedsNoArchive(t *testing.T) {
+	testkit.Slow(t)
+	if openbug.Fails(t, 1560, "keeps history that far back") {
+		return
+	}
+	chain := apitest.StartPruning(t, 2, 0, func(file *genesis.File) { file.Parameters.CheckpointInterval = 8 })
+	expect := openDeskOn(t, chain)
+	expect("transfer --key 1.key --ref T-1 --from 1/0 --to 2/0"+bonds+"1", "outcome settled", "")
+	rows := must.Get(csv.NewReader(strings.NewReader(expect("export --key 2.key", "T-1", ""))).ReadAll())
+	for _, node := range chain.Nodes {
+		awaitPruning(t, node)
+	}
+	expect("transfer --key 1.key --ref T-2 --from 1/0 --to 2/0"+bonds+"1", "outcome settled", "")
+	expect("export --key 2.key --since "+rows[len(rows)-1][slices.Index(rows[0], "cursor")], "T-2", "")
+}
