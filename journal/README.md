@@ -13,6 +13,8 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [agents-log](agents-log.md) | A log of payments, and bonds that return only on evidence |
 | [close-out-as-a-review](close-out-as-a-review.md) | A close-out on the settlement clock, and a bound on the runs that are discarded |
 | [open-now](open-now.md) | Who may call a trade open, and a read that is fresh by two clocks |
+| [rations](rations.md) | Leaving at the desks what the settlement clock can't carry |
+| [memory-under-load](memory-under-load.md) | What a burst takes of a relay's memory, and a window that heeds the limit |
 | [effects](effects.md) | One table of what each kind moves, and switches that must name every case |
 | [judging-a-restart](judging-a-restart.md) | What a restart keeps, who signs it, and who takes it |
 
@@ -1020,9 +1022,11 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1470](bugs/bug-1470-approver-not-shown-an-unpaid-unlock.md) | the approver of `unlock --unpaid` was not shown what it gives away | mended |
 | [1471](bugs/bug-1471-console-hides-locks-and-ages.md) | the console showed a lock as a free delivery, and gave stale figures a false age | mended |
 | [1472](bugs/bug-1472-python-program-crashes-on-a-step.md) | the manual's Python program crashed for good at an open trade | mended |
+| [1473](bugs/bug-1473-a-proof-for-each-turn-of-statements.md) | the gateway writes a day's proof again in each turn | mended |
 | [1478](bugs/bug-1478-totals-leave-out-outside-payments.md) | a file's totals left out its outside payments | mended |
 | [1479](bugs/bug-1479-account-name-as-a-formula.md) | two commands wrote another member's account name as a formula | mended |
 | [1480](bugs/bug-1480-repayment-has-no-supply-row.md) | a repayment left the issuer's statement with the bonds outstanding | mended |
+| [1482](bugs/bug-1482-a-claims-debit-and-an-acceptances-quantity.md) | a claim between two clients has no debit, and an acceptance has only the rest | mended |
 | [1485](bugs/bug-1485-a-revoked-key-signs-a-restart.md) | a suspended operator's revoked key signed a restart that took over a healthy chain | **open** |
 | [1486](bugs/bug-1486-a-restore-stops-below-the-reported-height.md) | a restore lost receipts that the bucket was reported to have | mended |
 | [1487](bugs/bug-1487-a-restored-bucket-lacks-signatures.md) | a restored bucket lacked desks' signatures | mended |
@@ -1051,11 +1055,25 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1544](bugs/bug-1544-a-hold-is-dropped-if-its-first-read-fails.md) | the gateway drops a hold if its first read fails | mended |
 | [1545](bugs/bug-1545-holdings-are-stated-in-a-bonds-old-unit.md) | the gateway states holdings in a bond's old unit | mended |
 | [1546](bugs/bug-1546-a-killed-gateway-rejects-a-timely-link.md) | a killed gateway rejects a link that came in time | mended |
+| [1548](bugs/bug-1548-open-links-slow-the-whole-gateway.md) | open linked trades slow the whole gateway | mended |
+| [1550](bugs/bug-1550-an-allegement-gives-a-date-that-its-side-lacks.md) | an allegement gives a settlement date that its side lacks | mended |
 | [1551](bugs/bug-1551-a-check-passes-a-bucket-that-cannot-be-restored.md) | `bucket check` passed a bucket that could not be restored | mended |
 | [1552](bugs/bug-1552-restart-lost-forgets-an-earlier-restart.md) | after two restarts, `restart lost` vouched for heights that the first had undone | mended |
 | [1553](bugs/bug-1553-a-restart-bars-the-build-that-all-run.md) | a restart from a backup barred the build that every relay ran, and approved a withdrawn one again | mended |
 | [1554](bugs/bug-1554-old-halt-files-count-as-present.md) | `restart draft` counted the halt files of an earlier restart as survivors | mended |
 | [1559](bugs/bug-1559-genesis-gave-a-supervisor-an-account.md) | `genesis` founded a network that no relay could start, if a supervisor had an account | mended |
+| [1563](bugs/bug-1563-restart-lost-vouches-below-an-untraced-list.md) | after an untraced restart, `restart lost` said that an undone transfer stands | mended |
+| [1564](bugs/bug-1564-no-restart-while-an-operator-replaces-its-key.md) | no restart could be signed while an operator's `replace-key` was half done | mended |
+| [1565](bugs/bug-1565-a-backup-bars-a-reinstated-operator.md) | a backup's old suspension barred the only operator from signing a restart | mended |
+| [1566](bugs/bug-1566-a-restart-drops-a-waiting-set-operators.md) | a restart from a backup dropped a waiting `set-operators`, whose receipt stood | mended |
+| [1567](bugs/bug-1567-a-halted-validator-refuses-a-carried-restart.md) | a node or a desk that knew only part of the carried handovers refused the restart | mended |
+| [1569](bugs/bug-1569-a-limited-approver-could-not-approve-a-joint-trade.md) | a user with only some accounts could not approve a jointly signed trade | mended |
+| [1570](bugs/bug-1570-one-relays-clock-made-every-read-stale.md) | one relay's clock made every read of the Go client fail | mended |
+| [1571](bugs/bug-1571-a-release-lifted-a-failed-links-hold.md) | an earlier release lifted the hold of a failed link | mended |
+| [1572](bugs/bug-1572-void-takes-a-respelt-ref.md) | `void` and `status` took a ref's other Unicode form | mended |
+| [1573](bugs/bug-1573-verify-passes-wrong-rows.md) | `verify` passed statements with rows that are known to be wrong | mended |
+| [1574](bugs/bug-1574-repeat-fails-as-refused.md) | a repeat failed as if refused, when its receipts' file could not be opened | mended |
+| [1576](bugs/bug-1576-the-audit-passed-a-refused-hold.md) | the audit of feeds passed a hold that was refused for lack of room | mended |
 | [1610](bugs/bug-1610-a-transfer-did-not-wait-for-a-held-lock.md) | in a backlog, a transfer was refused for lack of the bonds that a held lock was to deliver | mended |
 | [1650](bugs/bug-1650-a-restored-archive-has-part-of-a-volume.md) | a restored archive could not serve the blocks of its last volume | mended |
 
