@@ -993,10 +993,12 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1438](bugs/bug-1438-an-unknown-status-was-deleted.md) | a pacs.002 with an unknown status was deleted in silence | mended |
 | [1439](bugs/bug-1439-a-repaid-locks-cash-named-no-trade.md) | the cash of a paid lock whose bond was repaid named no trade | mended |
 | [1440](bugs/bug-1440-secrets-that-everyone-could-read.md) | the agent took secrets that everyone could read | mended |
+| [1441](bugs/bug-1441-a-short-backlog-feeds-itself.md) | a short backlog fed itself, and covered payments were refused | mended |
 | [1442](bugs/bug-1442-a-closed-out-repo-raised-claims.md) | a repo that was closed out raised a market claim | mended |
 | [1443](bugs/bug-1443-a-close-out-spared-what-awaited-approval.md) | a close-out spared a trade that awaited approval | mended |
 | [1444](bugs/bug-1444-old-versions-kept-wrong-endings-in-silence.md) | networks of old protocol versions kept wrong endings, and nothing warned of that | mended |
 | [1445](bugs/bug-1445-a-quorum-of-stake-had-no-quorum-of-seats.md) | with just under a third of stake away, transfers stopped | mended |
+| [1446](bugs/bug-1446-a-burst-runs-ledger-nodes-out-of-memory.md) | a burst made ledger nodes run out of memory | mended |
 | [1447](bugs/bug-1447-some-instructions-cost-grew-with-the-state.md) | many assignments or freezes stopped the chain | mended |
 | [1448](bugs/bug-1448-two-members-stopped-the-settlement-clock.md) | two members could stop the settlement clock | mended |
 | [1449](bugs/bug-1449-a-defaulter-put-off-its-close-out.md) | a defaulter could keep its close-out from ending its trades | mended |
