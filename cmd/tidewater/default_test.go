@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api/apitest"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 // Member 77 is the custodian, and 0 its successor. 3 has lent to it, and 1 has bought from it with 2 as their agent.
@@ -103,5 +104,21 @@ func TestAFrozenAccountIsListedOnlyToItsOwnerAndASupervisor(t *testing.T) {
 	}
 	if got := strings.Join(pages, " "); got != "1 "+apitest.Bond {
 		t.Errorf("the pages of one row are %q", got)
+	}
+}
+
+func TestARefusalTellsAStrangerNothingOfAFreeze(t *testing.T) {
+	if openbug.Fails(t, 1511, "the account is frozen") {
+		return
+	}
+	_, expect := openSupervisedDesk(t, 2000)
+	expect("open --key 3.key --ref O --account 3/EMPTY", "outcome settled", "")
+	expect("freeze --account 2/7 --ref F --key 9.key"+operators, "outcome settled", "")
+	refusal := func(account string) string {
+		_, err := runLine(t.Context(), "transfer --key 3.key --from 3/EMPTY --to 2/"+account+bonds+"1 --ref T-"+account)
+		return fmt.Sprint(err)
+	}
+	if free, frozen := refusal("0"), refusal("7"); free != frozen {
+		t.Errorf("a member that holds nothing is told %q of one account, and %q of another", free, frozen)
 	}
 }

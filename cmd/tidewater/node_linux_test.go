@@ -19,7 +19,9 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/cli"
 	"github.com/tidewater-clearing/tidewater/internal/cli/clitest"
 	"github.com/tidewater-clearing/tidewater/internal/devnet"
+	"github.com/tidewater-clearing/tidewater/internal/testkit"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 // firstValidatorOf founds a network of equal validators, and returns the first one's home too. It starts none.
@@ -97,5 +99,29 @@ func TestRootMakesNoRecordThatTheValidatorCouldNotRead(t *testing.T) {
 	must.Succeed(t, os.Chown(home, cmp.Or(os.Geteuid(), 65534), -1))
 	if _, err := runLine(t.Context(), "restart halt --out "+filepath.Join(home, "a.halt")+" --home "+home); (err != nil) != (os.Geteuid() == 0) {
 		t.Errorf("as user %d: %v", os.Geteuid(), err)
+	}
+}
+
+// A script stands for the next release, which is put in place before the validator's turn to restart.
+func TestAValidatorStartsItsLedgerNodeFromItsOwnProgram(t *testing.T) {
+	testkit.Slow(t)
+	t.Parallel()
+	if openbug.Fails(t, 1513, "from the program that was put in its place") {
+		return
+	}
+	home, cluster := firstValidatorOf(t, 1)
+	installed := filepath.Join(t.TempDir(), "tidewater")
+	must.Succeed(t, exec.Command("cp", string(clitest.Self), installed).Run())
+	validator := exec.CommandContext(t.Context(), installed, "node", "--home", home)
+	must.Succeed(t, validator.Start())
+	defer validator.Wait()
+	defer validator.Process.Signal(syscall.SIGTERM)
+	first := awaitChild(t, validator.Process.Pid, 0)
+	must.Succeed(t, os.Remove(installed))
+	must.Succeed(t, os.WriteFile(installed, []byte("#!/bin/sh\n: > \"$0.ran\"\nexec '"+clitest.Self+"' \"$@\"\n"), 0o700))
+	must.Succeed(t, syscall.Kill(first, syscall.SIGKILL))
+	clitest.Self.Succeed(t, cluster.Dir, "transfer --key members/1.key --from 1/1 --to 2/1 --isin "+devnetBond+" --quantity 1 --ref A")
+	if _, err := os.Stat(installed + ".ran"); err == nil {
+		t.Error("the validator has started its ledger node from the program that was put in its place")
 	}
 }

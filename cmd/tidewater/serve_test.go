@@ -2,10 +2,12 @@ package main
 
 import (
 	"bufio"
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
 	"maps"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -25,6 +27,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api/apitest"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 // A caller is a back office with a service of its own.
@@ -258,4 +261,31 @@ func TestThePythonProgramBooksOpenTradesAndReportsARefThatIsUsed(t *testing.T) {
 			t.Errorf("%v: %s", err, output)
 		}
 	}
+}
+
+// The test's own server stands for another user's program, which has the port while the service is down.
+func TestACallerGivesItsCredentialOnlyToTheService(t *testing.T) {
+	if exec.Command("python3", "-c", "import sqlite3").Run() != nil {
+		t.Skip("there is no Python with SQLite")
+	}
+	if openbug.Fails(t, 1510, "has been given the credential") {
+		return
+	}
+	program := must.Get(filepath.Abs("../../examples/python/back_office.py"))
+	openDesk(t)
+	clitest.WriteText(t, ".", "day.jsonl", jsonTransfer("T-1", `,"quantity":1`))
+	c := startService(t, ".", "--key 1.key")
+	c.process.Process.Kill()
+	c.process.Wait()
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	other := &http.Server{Handler: http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		if strings.Contains(request.Header.Get("Authorization"), c.secret) {
+			t.Error("another program has been given the credential")
+		}
+		stop()
+	})}
+	go other.Serve(must.Get(net.Listen("tcp", strings.TrimPrefix(c.url, "http://"))))
+	defer other.Close()
+	exec.CommandContext(ctx, "python3", program, c.url, "secret", "day.jsonl", "books.db").Run()
 }

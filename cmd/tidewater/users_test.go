@@ -10,6 +10,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/cli/clitest"
 	"github.com/tidewater-clearing/tidewater/internal/testkit"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/softhsm"
 )
 
@@ -184,4 +185,18 @@ func TestALinkBindsOnlyToWhatItsSenderAndApproverCanHaveRead(t *testing.T) {
 	f.run(cent+"--ref BACK --with SWAP", "step awaiting a linked trade")
 	f.run("approve SWAP --key members/2.key", "It settles with this trade", "amount 0.01")
 	f.run("status SWAP --key members/2.key --wait", "outcome settled")
+}
+
+func TestARoutineChangeOfKeyKeepsWhatAwaitsTheCounterpartysApproval(t *testing.T) {
+	if openbug.Fails(t, 1508, "not permitted") {
+		return
+	}
+	_, expect := openDesk(t)
+	expect("user add --key 1.key --ref U --name anna --role instruct --public-key "+expect("keygen user --plain --member 1 --out anna.key", "", ""), "settled", "")
+	expect("fund --key 2.key --ref F --to 2/0 --currency USD --amount 1000", "settled", "")
+	expect("transfer --key anna.key --key 2.key --ref T --no-wait"+trade, "awaiting approval", "")
+	expect("keygen member --plain --member 2 --version 1 --out new.key", "", "")
+	expect("replace-key --keep-waiting --key 2.key --new-key new.key --ref K", "settled", "")
+	expect("approve T --key 1.key", "", "")
+	expect("status T --key 1.key --wait", "outcome settled", "")
 }

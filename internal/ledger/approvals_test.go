@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 const rogue = 3
@@ -262,5 +263,24 @@ func TestApprovalsAgreeWithTheNaiveLedger(t *testing.T) {
 				c.versions[id] = member.KeyVersion
 			}
 		}
+	}
+}
+
+func TestARoutineChangeOfAnOperatorsKeyKeepsAnUpgradeThatWaits(t *testing.T) {
+	if openbug.Fails(t, 1508, "the upgrade is gone") {
+		return
+	}
+	c := newCouncil(t, 4)
+	c.expect(instruction.Settled, c.upgrade())
+	c.changeKey(instruction.ReplaceKey, 0)
+	c.expect(instruction.Settled, c.operatorKey(0, 1, 1))
+	c.now += amendments.FullTurnIntervals * int64(genesis.DefaultParameters().BlockInterval)
+	c.idle(amendments.FullTurn)
+	if waiting := c.Membership().Governance().Waiting; len(waiting) != 2 {
+		t.Fatalf("before the new key is in the table, %d amendments wait", len(waiting))
+	}
+	c.complete()
+	if len(c.Membership().Governance().Waiting) == 0 && c.Membership().Succession().Epoch.Version == genesis.NewestVersion {
+		t.Error("the upgrade is gone")
 	}
 }

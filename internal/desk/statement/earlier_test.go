@@ -1,6 +1,7 @@
 package statement
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api/apitest"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 func TestAStatementOfRelease03WithAClosingLegAndARepaymentStillVerifies(t *testing.T) {
@@ -38,5 +40,30 @@ func TestAStatementOfRelease03WithAClosingLegAndARepaymentStillVerifies(t *testi
 		} else if read.HasOldFaults != (written == earlier) || len(read.Supply) != len(written.Supply) {
 			t.Errorf("a file with %d rows of supply is read with %d, and known to be wrong: %t", len(written.Supply), len(read.Supply), read.HasOldFaults)
 		}
+	}
+}
+
+// The issuer holds some of the bonds itself, and the last row that release 0.3 gave it is the repayment's rounding.
+func TestACursorOfRelease03GetsAllOfARepaymentsSupplyOrNone(t *testing.T) {
+	if openbug.Fails(t, 1575, "only some") {
+		return
+	}
+	p := newPast(t)
+	issuer := instruction.Account{Member: 1, ID: "0"}
+	for hour, in := range []instruction.Instruction{
+		{Kind: instruction.Fund, Ref: "F", By: 2, To: issuer, Currency: "USD", Amount: 100},
+		{Kind: instruction.Repay, Ref: "R", From: issuer, ISIN: apitest.Bond, Quantity: 3 * apitest.Holding, Currency: "USD", Amount: 5},
+	} {
+		at := day / 24 * time.Duration(hour+1)
+		in.Expiry = p.began.Add(at).UnixMilli()
+		p.Offer(ledgertest.SignedTogether(ledgertest.Body(in, nil, 0, 3), in.Expiry))
+		p.stepAt(at, 4)
+	}
+	p.stepAt(2*day, 16)
+	p.connect()
+	s, all := p.drawDay(1, 0), must.Get(p.export(Export{}))
+	last := all[slices.IndexFunc(all, func(m Movement) bool { return m.ID.String() == s.Movements[len(s.Movements)-1].ID.String() })]
+	if rest := must.Get(p.export(Export{After: &last.ID})); len(rest) != 0 && len(rest) != len(s.Supply) {
+		t.Errorf("after %v it gets only some of the %d rows of supply: %+v", last.ID, len(s.Supply), rest)
 	}
 }

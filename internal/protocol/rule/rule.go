@@ -66,6 +66,10 @@ const InterestMovesNoBonds Rule = 5
 
 // Version 5: governance and restarts.
 
+// SetRelaysAwaitsNewRelays keeps a list of approved relays from taking effect until its new relays have the ledger. Before, it
+// waited for them only as long as for stragglers.
+const SetRelaysAwaitsNewRelays Rule = 5
+
 // LedgersNameBarredOperators has a ledger node tell its validator which operators may sign no restart. It goes by the versions
 // that their two builds support, and not by the chain's.
 const LedgersNameBarredOperators Rule = 5

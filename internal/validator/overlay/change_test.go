@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"testing"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/p2p/health"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/bls"
@@ -16,6 +17,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/testkit"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
 )
 
@@ -53,6 +55,9 @@ func (c *cluster) proposeChange(s step) {
 	if len(stakes.Stakes) > 0 {
 		amendments = append(amendments, c.Approve(stakes, operator))
 	}
+	if names, approves := s.options["relays"]; approves {
+		amendments = append(amendments, c.Approve(&epoch.SetRelays{Approved: slices.Collect(c.group(names).All())}, operator))
+	}
 	if names, rotates := s.options["rotate"]; rotates {
 		for validator := range c.group(names).All() {
 			amendments = append(amendments, c.Rotate(validator, nameOf(validator)+strconv.Itoa(len(c.changes))))
@@ -80,7 +85,7 @@ func (c *cluster) proposeChange(s step) {
 func (v *validator) Signer(key bls.PublicKey) chain.Signer { return watchedKey{v, v.Keyring[key]} }
 
 func (v *validator) supports(version uint32) bool {
-	return version == chain.FirstVersion || v.upgraded.Has(v.self)
+	return version <= chain.FirstVersion || v.upgraded.Has(v.self)
 }
 
 // Only the closing block's header says who votes on the next pair. A leaf that lacks it could be
@@ -312,4 +317,40 @@ func TestAChangeStartsThoughItsNewRelaysReadyVotesAreAlwaysLate(t *testing.T) {
 		}
 		c.mustPlay(lateness, fmt.Sprintf("await b attested %d.*\nexpect b joint", startedBy))
 	}
+}
+
+func withStakes(stakes ...uint64) func(*genesis.File) {
+	return func(file *genesis.File) {
+		for i, held := range stakes {
+			file.Validators[i].Stake = held
+		}
+	}
+}
+
+// Bug 1507.
+func TestAListOfRelaysWaitsUntilItsNewRelaysHaveTheLedger(t *testing.T) {
+	testkit.Slow(t)
+	const listed = "await all attested 4.* within=20s\nslow e\nchange relays=abcef\n"
+	newCluster(t, withStakes(30, 15, 15, 20, 14, 6)).mustPlay("e lacks the ledger", listed+`run 40s
+		refute all in epoch 1
+		stop a
+		transfer
+		await bcd settles the transfer within=10s
+		quick e
+		await bcdef in epoch 1 within=60s`)
+	newCluster(t, func(file *genesis.File) { file.Version = genesis.Version4 }).mustPlay("in version 4", listed+"await abcd in epoch 1 within=40s")
+}
+
+func TestTransfersAreOnTimeAfterAConvictionThoughANewRelayLacksTheLedger(t *testing.T) {
+	testkit.Slow(t)
+	if openbug.Fails(t, 1507, "settles the transfer") {
+		return
+	}
+	newCluster(t, withStakes(21, 16, 16, 26, 15, 6)).mustPlay("e lacks the ledger", `await all attested 4.* within=20s
+		slow e
+		change convict=d
+		run 40s
+		stop ad
+		transfer
+		await bc settles the transfer within=10s`)
 }

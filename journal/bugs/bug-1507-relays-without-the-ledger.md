@@ -1,0 +1,17 @@
+# Bug 1507: `set-relays` and a conviction take effect before their new relays have the ledger
+
+**Open.** It is mended for `set-relays` in protocol version 5. A conviction is left.
+
+**Found by** an independent model-run test of consensus.
+
+**How it shows.** Two leaves became relays though they could not fetch the ledger. One relay then failed, and nothing settled with 85% of stake connected.
+
+**Cause.** `awaitsNewRelays` left `SetRelays` out, so it waited only 26 s. A conviction is left out by choice.
+
+**Fix.** The rule `SetRelaysAwaitsNewRelays`. It is in a version because relays that disagreed about the wait would refuse each other's candidates.
+
+**Cost.** A list that drops a relay waits for its successors, so the dropped one reads on until then, or until the operators retract it.
+
+**What is left.** If a conviction waited too, [one faulty new relay could block it](../limit-slow-new-relays.md). We tried nothing new for that. `set-relays` also lacks the warnings that `set-stake` gives of the new table.
+
+**Test.** `TestAListOfRelaysWaitsUntilItsNewRelaysHaveTheLedger`. `TestTransfersAreOnTimeAfterAConvictionThoughANewRelayLacksTheLedger` is expected to fail.
