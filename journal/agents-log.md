@@ -19,7 +19,7 @@ The agent was built to remember nothing. Each step had a name that followed from
 
 - **Two lines before a payment, and not one.** With a line only after `START_PAYMENT`, a started lock with no line could be a kill or an old log. With `prepared` before it, that is always an old log.
 - **"No older lock" is not enough.** Desks send given-up trades again, so after a restart a new lock can be an old deal. A lost log therefore holds every lock, if a restart went back into the time that it lacks.
-- **A copy is found by the file's identity,** as the gateway does. The folders have one too, since a restored outbox brings back staged messages that have been sent.
+- **A copy is found by the file's identity,** as the gateway does. The folders have one too, since a restored outbox brings back staged messages that have been sent. That alone missed a backup that is copied over the files, so both now have [a tally](bugs/bug-1577-a-log-restored-in-place-paid-twice.md).
 - **A rejection with no reason is unclear.** A second copy can be rejected so. It breaks links that give no reasons, which must say `--final-reasons none`.
 - **The owner answers with a file,** and not a flag. A flag would stay in a unit's file, and "unsent" must count only once.
 - **A refusal is never sent again,** even if the cash network gives it up, since the secret that returns may be known.
@@ -27,7 +27,7 @@ The agent was built to remember nothing. Each step had a name that followed from
 
 ## What it can't know
 
-A snapshot of a whole volume keeps the file's identity. The ledger then still shows what has started, unless a restart has undone that too. The manual says to replace the log with a copy after such a restore. Release 0.3 kept no record of ended payments, so the agent trusts it for the restarts that it had passed.
+A snapshot of a whole volume keeps the file's identity. The ledger then still shows what has started, unless a restart has undone that too. The manual says to delete the tallies after such a restore. It is [bug 1711](bugs/bug-1711-a-snapshot-and-a-restart-pay-twice.md). Release 0.3 kept no record of ended payments, so the agent trusts it for the restarts that it had passed.
 
 ## Costs
 
@@ -44,3 +44,5 @@ The model was wrong once. Its feed moved a cursor's height on, and the real one 
 About 600 further stories found two faults of the new agent, both after a restart of the cash network. It delivered for a payment that it could no longer look up, and it took its owner's earlier "paid" as still true. Both now wait for the owner. Two other stories failed because the model's owner skipped a step that `/health` named.
 
 Some stories never ended: an agent with no log and no account for the buyer wrote the same line again and again. It now writes only what has changed.
+
+The stories first restored a backup only into new files, never went back to release 0.3, and had the owner wait for each of the bank's answers. So they missed bugs 1577 to 1579. With those events, and more odd answers, the agent of that time failed 37 of the first 100. It now passes 500.

@@ -6,6 +6,6 @@
 
 **Cause.** The agent read only the names and the status in an answer.
 
-**Fix.** Each amount, currency, party and account that an answer repeats is compared with the copy of the order. If one differs, the file stays in the inbox.
+**Fix.** Each amount, currency, party and account that an answer repeats is compared with the copy of the order. If one differs, the file stays in the inbox. A second model-run test found three that this skipped, and which are now compared too: the control sum of the agent's own message beside a transaction's status, a BIC in any element but `BICFI`, and the `EndToEndId`.
 
 **Test.** `TestOnlyAClearAndFinalAnswerDecides` and `TestEachDealIsPaidOnceAndItsBondsFollowTheMoney`.

@@ -17,10 +17,11 @@ var (
 	// stages has the codes of a status that the agent knows.
 	stages = map[string]stage{"ACSC": paid, "ACCC": paid, "RJCT": refused,
 		"ACCP": ordered, "ACFC": ordered, "ACSP": ordered, "ACTC": ordered, "PATC": ordered, "PDNG": ordered, "RCVD": ordered}
-	// finalReasons say that the payment system has had the order, and will never carry it out: for an account, a ban, the amount,
-	// a party, the date or the time. Any other may be about a second copy or an enquiry, and say nothing of the payment.
+	// finalReasons say that the payment system has had the order, and will never carry it out: for an account, a ban, the amount
+	// or a party. Any other may be about a second copy or an enquiry, and say nothing of the payment. So may the date and the
+	// cut-off, which a late copy fails although the first has passed.
 	finalReasons = strings.Fields(`AC01 AC02 AC03 AC04 AC05 AC06 AC07 AG01 AG03 AM01 AM02 AM03 AM04 AM06 AM11 AM12 AM13 AM14
-		CNOR DNOR RC01 RC03 RC04 RR04 DT01 TM01`)
+		CNOR DNOR RC01 RC03 RC04 RR04`)
 )
 
 // NoReason, among the owner's final reasons, lets a rejection that gives none count.
@@ -31,6 +32,8 @@ type answer struct {
 	// id is the payment's, if it names exactly one of the agent's. named has all that it may be about.
 	id    string
 	named []string
+	// order is the id of the message against which it was judged.
+	order string
 	// Finding is empty if there is a fault. mayBePaid is then all that can be said.
 	Finding
 	fault     error
@@ -67,6 +70,9 @@ type status struct {
 	Remarks        []string `xml:"StsRsnInf>AddtlInf"`
 	Sums           []string `xml:"OrgnlCtrlSum"`
 	Terms          []terms  `xml:"OrgnlTxRef"`
+	CommonRefs     []string `xml:"OrgnlEndToEndId"`
+	// groups are the statuses of messages that have been joined to it.
+	groups []status
 }
 
 // readAnswers judges each status in a pacs.002. termsOf returns nil for an ID that is not the agent's.
@@ -76,7 +82,7 @@ func readAnswers(text []byte, termsOf func(id string) (*terms, error), ownReason
 		a, codes := answer{}, s.codes()
 		sent, fault := s.identify(&a, termsOf)
 		if a.fault = fault; fault == nil {
-			a.Finding, a.fault = s.judge(sent, ownReasons)
+			a.Finding, a.fault = s.judge(a.id, sent, ownReasons)
 		}
 		a.mayBePaid = len(codes) == 0 || slices.ContainsFunc(codes, func(code string) bool { return stages[code] == "" || stages[code] == paid })
 		answers = append(answers, a)
@@ -138,7 +144,7 @@ func joinGroups(groups, transactions []status) (statuses []status) {
 func (s status) with(group status) status {
 	s.Kinds, s.OfGroup = distinct(s.Kinds, group.Kinds), distinct(s.OfGroup, group.OfGroup)
 	s.Codes, s.ProprietaryWhy = distinct(s.Codes, group.Codes), distinct(s.ProprietaryWhy, group.ProprietaryWhy)
-	s.Remarks, s.Sums = slices.Concat(s.Remarks, group.Remarks), distinct(s.Sums, group.Sums)
+	s.Remarks, s.groups = slices.Concat(s.Remarks, group.Remarks), append(slices.Clip(s.groups), group)
 	return s
 }
 
@@ -151,13 +157,43 @@ func plainName(name string) string {
 	return strings.ToLower(strings.ReplaceAll(strings.TrimSpace(name), "-", ""))
 }
 
-var isID = regexp.MustCompile(`^[0-9a-f]{32}$`)
+var isID, isOrder = regexp.MustCompile(`^[0-9a-f]{32}$`), regexp.MustCompile(`^([0-9a-f]{32})(?:[a-z2-7]{3})?$`)
+
+// paymentIn returns the ID of the payment to which a name would belong, if it had come from the agent.
+func paymentIn(name string) string {
+	if parts := isOrder.FindStringSubmatch(plainName(name)); parts != nil {
+		return parts[1]
+	}
+	return ""
+}
+
+// names reports whether it gives an order's own id.
+func (s status) names(order string) bool {
+	return slices.Contains([]string{plainName(s.Instruction), plainName(s.ItsMessage), plainName(s.Message)}, order)
+}
+
+// repeated returns all that it says of a payment's terms. The sum of a link's own message may be that of several payments.
+func (s status) repeated(id string, isAlone bool) []terms {
+	said := slices.Clone(s.Terms)
+	for _, ref := range s.CommonRefs {
+		said = append(said, terms{CommonRef: ref})
+	}
+	for _, sum := range s.Sums {
+		if isAlone || paymentIn(s.Message) == id {
+			said = append(said, terms{Amounts: []amount{{Figure: sum}}})
+		}
+	}
+	for _, group := range s.groups {
+		said = append(said, group.repeated(id, isAlone)...)
+	}
+	return said
+}
 
 // identify finds the payment that a status is about. A link may have put ids of its own in any element but the UETR.
 func (s status) identify(a *answer, termsOf func(id string) (*terms, error)) (sent *terms, _ error) {
 	var own []string
 	for _, name := range []string{s.UETR, s.Instruction, s.ItsMessage, s.Message} {
-		if name = plainName(name); isID.MatchString(name) && !slices.Contains(a.named, name) {
+		if name = paymentIn(name); name != "" && !slices.Contains(a.named, name) {
 			a.named = append(a.named, name)
 		}
 	}
@@ -176,7 +212,7 @@ func (s status) identify(a *answer, termsOf func(id string) (*terms, error)) (se
 	case isID.MatchString(uetr) && uetr != own[0]:
 		return nil, fmt.Errorf("one status names both %s and %s", uetr, own[0])
 	}
-	a.id = own[0]
+	a.id, a.order = own[0], sent.Order
 	return sent, nil
 }
 
@@ -188,7 +224,7 @@ func (s status) codes() []string {
 	return distinct(s.OfGroup)
 }
 
-func (s status) judge(sent *terms, ownReasons []string) (Finding, error) {
+func (s status) judge(id string, sent *terms, ownReasons []string) (Finding, error) {
 	codes, reasons := s.codes(), distinct(s.Codes, s.ProprietaryWhy)
 	found := Finding{Stage: stages[cmp.Or(codes...)]}
 	switch kinds := distinct(s.Kinds, s.ItsKinds); {
@@ -197,19 +233,15 @@ func (s status) judge(sent *terms, ownReasons []string) (Finding, error) {
 	case found.Stage == "" || slices.ContainsFunc(codes, func(code string) bool { return stages[code] != found.Stage }):
 		return Finding{}, fmt.Errorf("it gives the statuses %.8q, which the agent doesn't know or which disagree", codes)
 	}
-	repeated := s.Terms
-	if len(s.OfTransaction) == 0 { // Only then is the group's sum that of this payment alone.
-		for _, sum := range s.Sums {
-			repeated = append(repeated, terms{Amounts: []amount{{Figure: sum}}})
-		}
-	}
-	for _, said := range repeated {
+	for _, said := range s.repeated(id, len(s.OfTransaction) == 0) {
 		if err := sent.check(said); err != nil {
 			return Finding{}, err
 		}
 	}
 	if found.Stage != refused {
 		return found, nil
+	} else if len(sent.Order) > len(id) && !s.names(sent.Order) {
+		return Finding{}, fmt.Errorf("it may reject an earlier order, since it doesn't give the id of the last, %s", sent.Order)
 	}
 	if len(reasons) == 0 {
 		reasons = []string{NoReason}

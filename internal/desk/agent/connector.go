@@ -2,7 +2,9 @@ package agent
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
+	"strings"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
@@ -18,6 +20,20 @@ type Payment struct {
 	CommonRef    string           `json:",omitzero"`
 	Date         instruction.Date `json:",omitzero"`
 	Route        Route            `json:",omitzero"`
+	// Repeat tells an order that follows the owner's "unsent" from those before it. It is empty for the first.
+	Repeat string `json:",omitzero"`
+}
+
+// repeatLength is as much as a message's id has room for after the payment's.
+const repeatLength = 3
+
+// repeatAfter returns one at random, since a count would begin again with a lost log.
+func repeatAfter(last string) string {
+	for {
+		if next := strings.ToLower(rand.Text()[:repeatLength]); next != last {
+			return next
+		}
+	}
 }
 
 // A paymentKey is as much of an ID as the ref of a PAY has, so that the owner can name a payment by either.

@@ -84,6 +84,8 @@ func (a *Agent) decide(name, id string, word stage) error {
 	next.Finding = Finding{Stage: word, Why: ownersWord}
 	if word == paid {
 		next.At = a.Connector.Present(next.Payment)
+	} else if word == unsent {
+		next.Repeat = repeatAfter(next.Repeat)
 	}
 	if word == unsent && last != nil && last.Stage.isFinal() {
 		return fmt.Errorf("the log has it as %s", last.Stage)

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,7 +11,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
 	"github.com/tidewater-clearing/tidewater/internal/storage/durable"
 )
 
@@ -32,7 +32,8 @@ type Folders struct {
 	// finalReasons are the owner's own, beside the standard's.
 	finalReasons []string
 	turn         *os.File
-	identity     disk.Identity
+	// changes counts those to what is staged. Its identity is that of the folders, and a restored outbox has another.
+	changes *tally
 
 	// turns keep a message from being staged or dropped while it is sent.
 	turns [256]sync.Mutex
@@ -58,7 +59,7 @@ func OpenFolders(directory string, banks map[uint64]Bank, finalReasons []string)
 	if f.turn, err = takeTurn(f.path(".folders.lock")); err != nil {
 		return nil, err
 	}
-	if f.identity, err = (disk.OS{}).Identify(f.turn.Name()); err == nil {
+	if f.changes, err = openTally(f.path("outbox", ".changes-")); err == nil {
 		err = durable.Sync(directory)
 	}
 	if err != nil {
@@ -95,7 +96,7 @@ func (f *Folders) Route(p Payment) (Route, error) {
 			return Route{}, fmt.Errorf("member %d has no BIC", member)
 		}
 	}
-	return Route{Books: booksOfFolders, Debtor: f.banks[p.Payer], Creditor: f.banks[p.Payee], Folders: f.identity}, nil
+	return Route{Books: booksOfFolders, Debtor: f.banks[p.Payer], Creditor: f.banks[p.Payee], Folders: f.changes.identity}, nil
 }
 
 func checkIsByMessage(p Payment) error {
@@ -109,11 +110,14 @@ func checkIsByMessage(p Payment) error {
 func (f *Folders) Prepare(_ context.Context, p Payment) error {
 	if err := checkIsByMessage(p); err != nil {
 		return err
-	} else if !f.identity.Matches(p.Route.Folders) {
+	} else if !f.changes.identity.Matches(p.Route.Folders) {
 		return errors.New("the payment has started in other folders")
 	}
 	defer f.takeTurn(p.ID)()
 	if _, err := os.Stat(f.copyOf(p.ID)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := f.changes.advance(1); err != nil {
 		return err
 	}
 	return durable.Publish(f.staged(p.ID), creditTransfer(p, time.Now()))
@@ -141,7 +145,7 @@ func (f *Folders) Pay(ctx context.Context, p Payment) (Finding, error) {
 
 // send leaves what is staged in a copy of the folders, since the original may have sent it.
 func (f *Folders) send(p Payment) error {
-	if err := checkIsByMessage(p); err != nil || !f.identity.Matches(p.Route.Folders) {
+	if err := checkIsByMessage(p); err != nil || !f.changes.identity.Matches(p.Route.Folders) {
 		return err
 	}
 	defer f.takeTurn(p.ID)()
@@ -151,6 +155,9 @@ func (f *Folders) send(p Payment) error {
 	}
 	if err == nil {
 		err = durable.WriteFile(f.copyOf(p.ID), message)
+	}
+	if err == nil {
+		err = f.changes.advance(1)
 	}
 	if err == nil {
 		err = os.Rename(f.staged(p.ID), f.outgoing(p.ID))
@@ -166,7 +173,12 @@ func (f *Folders) Find(_ context.Context, p Payment) (Finding, error) {
 	if err := checkIsByMessage(p); err != nil {
 		return Finding{}, err
 	}
-	if found, err := f.filed(p.ID); err != nil || found.Stage != "" {
+	if found, err := f.filed(p.ID); found.Stage == refused && p.Repeat != "" {
+		if sent, err := f.termsOf(p.ID); err != nil || sent == nil || sent.Order != p.ID+p.Repeat { // The folders are from a backup.
+			return Finding{}, cmp.Or(err, errors.New("the rejection in sent may be that of an earlier order"))
+		}
+		return found, nil
+	} else if err != nil || found.Stage != "" {
 		return found, err
 	}
 	var found Finding

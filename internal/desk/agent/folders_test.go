@@ -143,12 +143,21 @@ func TestOnlyAClearAndFinalAnswerDecides(t *testing.T) {
 		"a duplicate, then paid": {[]string{because("DUPL"), paid}, "paid", 1},
 		"beside a torn payment":  {[]string{paid[:len(paid)-5], rejected}, "unknown", 2},
 		// Bug 1429.
-		"the same terms":   {repeating(`<IntrBkSttlmAmt Ccy="EUR">0123.450</IntrBkSttlmAmt><Cdtr><Agt><FinInstnId><BICFI>BRCHUS33</BICFI></FinInstnId></Agt></Cdtr>`), "paid", 0},
-		"another amount":   {repeating(`<IntrBkSttlmAmt Ccy="EUR">1.00</IntrBkSttlmAmt>`), "unknown", 1},
-		"another currency": {repeating(`<Amt><InstdAmt Ccy="USD">123.45</InstdAmt></Amt>`), "unknown", 1},
-		"another payee":    {repeating(`<Cdtr><Agt><FinInstnId><BICFI>CEDRDEFF</BICFI></FinInstnId></Agt></Cdtr>`), "unknown", 1},
-		"another account":  {repeating(`<DbtrAcct><Id><Othr><Id>X</Id></Othr></Id></DbtrAcct>`), "unknown", 1},
-		"another sum":      {[]string{statusReport(group("ID", "<OrgnlCtrlSum>1</OrgnlCtrlSum><GrpSts>ACSC</GrpSts>"))}, "unknown", 1},
+		"the same terms":              {repeating(`<IntrBkSttlmAmt Ccy="EUR">0123.450</IntrBkSttlmAmt><Cdtr><Agt><FinInstnId><BICFI>BRCHUS33</BICFI></FinInstnId></Agt></Cdtr>`), "paid", 0},
+		"another amount":              {repeating(`<IntrBkSttlmAmt Ccy="EUR">1.00</IntrBkSttlmAmt>`), "unknown", 1},
+		"another currency":            {repeating(`<Amt><InstdAmt Ccy="USD">123.45</InstdAmt></Amt>`), "unknown", 1},
+		"another payee":               {repeating(`<Cdtr><Agt><FinInstnId><BICFI>CEDRDEFF</BICFI></FinInstnId></Agt></Cdtr>`), "unknown", 1},
+		"another account":             {repeating(`<DbtrAcct><Id><Othr><Id>X</Id></Othr></Id></DbtrAcct>`), "unknown", 1},
+		"another sum":                 {[]string{statusReport(group("ID", "<OrgnlCtrlSum>1</OrgnlCtrlSum><GrpSts>ACSC</GrpSts>"))}, "unknown", 1},
+		"another sum beside a status": {under(group("ID", "<OrgnlCtrlSum>1</OrgnlCtrlSum>"), paid), "unknown", 1},
+		"another sum in one of two":   {under(group(other, "")+group("ID", "<OrgnlCtrlSum>1</OrgnlCtrlSum>"), paid), "unknown", 1},
+		"the same sum":                {under(group("ID", "<OrgnlCtrlSum>123.45</OrgnlCtrlSum>"), paid), "paid", 0},
+		"the sum of a link's batch":   {under(group(other, "<OrgnlCtrlSum>999</OrgnlCtrlSum>"), paid), "paid", 0},
+		"another firm as payee":       {repeating(`<Cdtr><Pty><Id><OrgId><AnyBIC>CEDRDEFF</AnyBIC></OrgId></Id></Pty></Cdtr>`), "unknown", 1},
+		"another deal":                {with(paid, "<OrgnlEndToEndId>X</OrgnlEndToEndId>"), "unknown", 1},
+		"the same deal":               {with(paid, "<OrgnlEndToEndId>A&amp;B &lt;1></OrgnlEndToEndId>"), "paid", 0},
+		// Bug 1710.
+		"a late copy, then paid": {[]string{because("TM01"), because("DT01"), paid}, "paid", 2},
 		// Bug 1430.
 		"the link's own id": {under(group(other, ""), paid), "paid", 0},
 		"another's UETR":    {with(paid, "<OrgnlUETR>"+other+"</OrgnlUETR>"), "unknown", 1},
@@ -224,5 +233,20 @@ func TestTwoAgentsCannotShareTheirFolders(t *testing.T) {
 
 // CreditTransfer is for the test of the schema.
 func CreditTransfer() []byte {
-	return creditTransfer(routed(&Folders{banks: banks}), time.Now())
+	return creditTransfer(routed(&Folders{banks: banks, changes: new(tally)}), time.Now())
+}
+
+// Bug 1579.
+func TestARejectionThatWasReadBeforeASecondOrderIsNotFiledAfterIt(t *testing.T) {
+	f := openFolders(t, t.TempDir())
+	fate(f)
+	must.Do(os.WriteFile(f.path("inbox", "answer.xml"), []byte(because("AC04")), 0o600))
+	reports, _, _ := f.readReports()
+	second := routed(f)
+	second.Repeat = repeatAfter("")
+	must.Do(errors.Join(f.Decide(second, unsent), f.Prepare(t.Context(), second), f.send(second)))
+	takeOutbox(f)
+	if isNew, _ := f.file(reports[0].answers[0], hearsay{}); isNew {
+		t.Error("it has been filed")
+	}
 }

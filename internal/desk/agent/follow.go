@@ -114,22 +114,14 @@ func (a *Agent) rewind() error {
 	return nil
 }
 
-// endGap notes where the log begins to be whole, and enters the payments that release 0.3 had under way.
+// endGap notes where the log begins to be whole.
 func (a *Agent) endGap() error {
-	g, lines := a.payments.gap(), []line(nil)
+	g := a.payments.gap()
 	if g.End != 0 {
 		return nil
 	}
-	for _, l := range a.locks {
-		p := a.dated(l.payment)
-		e, _ := a.payments.find(p.key())
-		if route, err := a.Connector.Route(p); err == nil && l.isOwn && l.hasStarted() && route.Books == g.Books[p.Payer] && (e == nil || e.Stage == prepared) {
-			p.Route = route
-			lines = append(lines, line{Entry: &entry{Payment: p, Finding: Finding{Stage: ordered}}})
-		}
-	}
-	g.End, g.Books = max(a.next.Height, 1), nil
-	return a.payments.add(append(lines, a.payments.withGap(g))...)
+	g.End = max(a.next.Height, 1)
+	return a.payments.add(a.payments.withGap(g))
 }
 
 // dated gives a payment the network's business date. That is the date on which its trade locked, unless the agent is late.

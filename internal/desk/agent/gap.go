@@ -13,8 +13,6 @@ type gap struct {
 	HoldsOlder bool `json:",omitzero"`
 	// HasNewSecrets says that nothing can have been paid before End under the present hashes.
 	HasNewSecrets bool `json:",omitzero"`
-	// Books are, by payer, those in which release 0.3 was paying. They are dropped once End is known.
-	Books map[uint64]string `json:",omitzero"`
 }
 
 // covers reports whether a lock may have been paid for, although the ledger shows no start and the log no order.

@@ -139,6 +139,7 @@ func (f *Folders) file(a answer, said hearsay) (isNew bool, _ error) {
 	if a.fault != nil || !a.Stage.isFinal() {
 		return false, a.fault
 	}
+	defer f.takeTurn(a.id)()
 	switch earlier, err := f.filed(a.id); {
 	case err != nil || earlier.Stage == a.Stage:
 		return false, err
@@ -148,16 +149,17 @@ func (f *Folders) file(a answer, said hearsay) (isNew bool, _ error) {
 		return false, fmt.Errorf("the inbox says both that %s is rejected and that it may be paid: take out what is false", a.id)
 	}
 	if a.Stage == refused {
-		if err := f.withdraw(a.id); err != nil {
+		if sent, err := f.termsOf(a.id); err != nil || sent == nil || sent.Order != a.order {
+			return false, cmp.Or(err, errors.New("the order has been replaced meanwhile"))
+		} else if err := f.withdraw(a.id); err != nil {
 			return false, err
 		}
 	}
 	return true, durable.WriteFile(f.answerTo(a.id), encodeFinding(a.id, a.Finding))
 }
 
-// withdraw sees that a rejected message can't be sent again once the bonds have gone back.
+// withdraw sees that a rejected message can't be sent again once the bonds have gone back. It needs the payment's turn.
 func (f *Folders) withdraw(id string) error {
-	defer f.takeTurn(id)()
 	if _, err := os.Stat(f.outgoing(id)); err == nil {
 		if f.lingering[id] = cmp.Or(f.lingering[id], time.Now()); time.Since(f.lingering[id]) < linkPatience {
 			return errLingers

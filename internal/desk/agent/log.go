@@ -30,9 +30,9 @@ type line struct {
 type heading struct {
 	Chain  genesis.Hash
 	Member uint64
-	// Seed is the hash of the secrets, and File tells the log from a copy, which may be an old one.
-	Seed instruction.Hash
-	File disk.Identity
+	// Seed is the hash of the secrets, and File and Tally tell the log and its length from copies, which may be old ones.
+	Seed        instruction.Hash
+	File, Tally disk.Identity
 	// Damaged counts the lines before it that have the wrong checksum.
 	Damaged int `json:",omitzero"`
 	Gap     gap
@@ -62,6 +62,8 @@ type paymentLog struct {
 	// syncing lets one sync serve all the lines that were written while the last was under way.
 	syncing sync.Mutex
 	synced  int64
+	// length is how far the log is known to have come. No line beyond that has been acted on.
+	length *tally
 
 	mutex sync.Mutex
 	// broken is set once a sync has failed, since no later one would write what it has left out.
@@ -91,6 +93,15 @@ func openPaymentLog(path string) (*paymentLog, error) {
 	l.synced, l.damaged, err = scan(file, file.Size(), l.apply)
 	if err == nil { // What follows the last line end was torn by a crash, and has not been acted on.
 		err = errors.Join(file.Truncate(l.synced), file.Sync(), disk.OS{}.SyncDirectory(filepath.Dir(path)))
+	}
+	if err == nil {
+		l.length, err = openTally(filepath.Join(filepath.Dir(path), lengthStem))
+	}
+	if err == nil && l.length.count > l.synced { // An older log has been written over it.
+		err = l.length.renew()
+	}
+	if err == nil {
+		err = l.length.advance(l.synced - l.length.count)
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("%s: %w", path, err), file.Close())
@@ -194,7 +205,11 @@ func (l *paymentLog) sync() error {
 	if broken != nil || l.synced >= wanted {
 		return broken
 	}
-	if err := l.file.Sync(); err != nil {
+	err := l.file.Sync()
+	if err == nil {
+		err = l.length.advance(size - l.synced)
+	}
+	if err != nil {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
 		l.broken = fmt.Errorf("the log of payments can't be synced, so mend the disk and start the agent again: %w", err)

@@ -49,6 +49,8 @@ type deal struct {
 	// paidByBank counts payments. isRefusedByBank says that the last order was refused.
 	paidByBank      int
 	isRefusedByBank bool
+	// isMended says that the cause for which its orders were refused is gone.
+	isMended bool
 }
 
 type bankOrder struct {
@@ -214,7 +216,7 @@ func (o *office) isCovered(in *instruction.Instruction) bool {
 	if in.Currency != "JPY" || !strings.HasPrefix(in.To.ID, "S") || !strings.HasPrefix(in.From.ID, "B") {
 		o.Errorf("deal %d is paid in %s from %v to %v", in.Amount, in.Currency, in.From, in.To)
 	}
-	return in.Amount%3 != 0
+	return in.Amount%3 != 0 || o.deals[in.Amount-1].isMended
 }
 
 var inOrder = regexp.MustCompile(`(?s)Ccy="(.*?)">(\d+)<.*<IntrBkSttlmDt>(.*?)<.*<DbtrAcct><Id><Othr><Id>(.*?)<.*<CdtrAcct><Id><Othr><Id>(.*?)<`)
@@ -289,6 +291,15 @@ func (o *office) restore(to, from string) {
 	os.Chmod(o.path("copy", seedName), 0o600)
 	os.Rename(o.path(to), o.path(fmt.Sprint("old-", o.random.Uint64()))) // It is kept, so that no file gets its inode.
 	must.Do(os.Rename(o.path("copy"), o.path(to)))
+}
+
+// copyOver writes a backup's files into those that are there, as cp does, so that they keep their identities.
+func (o *office) copyOver(to, from, pattern string) {
+	for _, path := range must.Get(filepath.Glob(o.path(from, pattern))) {
+		if text, err := os.ReadFile(path); err == nil {
+			must.Do(os.WriteFile(o.path(to, filepath.Base(path)), text, 0o600))
+		}
+	}
 }
 
 // loseAllBut sets the agent up again from some of its files.

@@ -12,7 +12,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
 
-// creditTransfer returns a pacs.009. The payment's ID is its MsgId, InstrId and UETR.
+// creditTransfer returns a pacs.009. The payment's ID is its UETR, and with its Repeat, its MsgId and InstrId.
 func creditTransfer(p Payment, now time.Time) []byte {
 	id := p.ID
 	return fmt.Appendf(nil, `<?xml version="1.0" encoding="UTF-8"?>
@@ -28,7 +28,7 @@ func creditTransfer(p Payment, now time.Time) []byte {
     </CdtTrfTxInf>
   </FICdtTrf>
 </Document>
-`, id, now.UTC().Format(time.RFC3339), escaped(p.CommonRef), strings.Join([]string{id[:8], id[8:12], id[12:16], id[16:20], id[20:]}, "-"),
+`, id+p.Repeat, now.UTC().Format(time.RFC3339), escaped(p.CommonRef), strings.Join([]string{id[:8], id[8:12], id[12:16], id[16:20], id[20:]}, "-"),
 		p.Currency, instruction.FormatAmount(p.Currency, p.Amount), p.Date, p.Route.Debtor.as("Dbtr"), p.Route.Creditor.as("Cdtr"))
 }
 
@@ -48,6 +48,9 @@ func escaped(text string) string {
 
 // terms are what a pacs.009 orders, or what a pacs.002 repeats of that. An answer may leave any of them out.
 type terms struct {
+	Order           string   `xml:"PmtId>InstrId"`
+	CommonRef       string   `xml:"PmtId>EndToEndId"`
+	Equivalent      []amount `xml:"Amt>EqvtAmt>Amt"`
 	Amounts         []amount `xml:"IntrBkSttlmAmt"`
 	Instructed      []amount `xml:"Amt>InstdAmt"`
 	Debtor          party    `xml:"Dbtr"`
@@ -61,9 +64,11 @@ type amount struct {
 	Figure   string `xml:",chardata"`
 }
 
+// A party has a BIC in one of several places, by its kind and the message's version. Other elements are merely passed through.
 type party struct {
-	BIC      string `xml:"FinInstnId>BICFI"`
-	AgentBIC string `xml:"Agt>FinInstnId>BICFI"`
+	XMLName xml.Name
+	Text    string  `xml:",chardata"`
+	Parts   []party `xml:",any"`
 }
 
 type account struct {
@@ -94,10 +99,13 @@ func (a amount) value() *big.Rat {
 // check fails if an answer is about another amount, or other parties, than were ordered.
 func (sent *terms) check(said terms) error {
 	due := sent.Amounts[0]
-	for _, a := range slices.Concat(said.Amounts, said.Instructed) {
+	for _, a := range slices.Concat(said.Amounts, said.Instructed, said.Equivalent) {
 		if currency := strings.TrimSpace(a.Currency); currency != "" && currency != due.Currency || a.value() == nil || due.value() == nil || a.value().Cmp(due.value()) != 0 {
 			return fmt.Errorf("it is for %.3s %.40s, and the order was for %s %s", a.Currency, a.Figure, due.Currency, due.Figure)
 		}
+	}
+	if ref := strings.TrimSpace(said.CommonRef); ref != "" && ref != "NOTPROVIDED" && sent.CommonRef != "" && ref != strings.TrimSpace(sent.CommonRef) {
+		return fmt.Errorf("it is for the deal %.40q, and the order was for %q", ref, sent.CommonRef)
 	}
 	for _, names := range [][2]string{{sent.Debtor.name(), said.Debtor.name()}, {sent.Creditor.name(), said.Creditor.name()},
 		{sent.DebtorAccount.name(), said.DebtorAccount.name()}, {sent.CreditorAccount.name(), said.CreditorAccount.name()}} {
@@ -108,6 +116,14 @@ func (sent *terms) check(said terms) error {
 	return nil
 }
 
-func (p party) name() string { return instruction.FullBIC(strings.TrimSpace(p.BIC + p.AgentBIC)) }
+func (p party) name() (bic string) {
+	if slices.Contains([]string{"BICFI", "AnyBIC", "BIC", "BICOrBEI"}, p.XMLName.Local) {
+		return instruction.FullBIC(strings.TrimSpace(p.Text))
+	}
+	for _, part := range p.Parts {
+		bic += part.name()
+	}
+	return bic
+}
 
 func (a account) name() string { return strings.Join(strings.Fields(a.IBAN+a.Other), "") }

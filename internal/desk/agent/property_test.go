@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -36,7 +37,8 @@ type randomStory struct {
 
 // oddAnswers say nothing of whether the money moves.
 var oddAnswers = []string{rejection("AM05"), rejection("AG09"), rejection("NOOR"), rejection("NARR"), "<TxSts>RJCT</TxSts>", "<TxSts>CANC</TxSts>", "<TxSts>PDNG</TxSts>", "",
-	"<TxSts>RJCT</TxSts><StsRsnInf><Rsn><Prtry>DUPLICATE</Prtry></Rsn></StsRsnInf>", `<TxSts>ACSC</TxSts><OrgnlTxRef><IntrBkSttlmAmt Ccy="JPY">999</IntrBkSttlmAmt></OrgnlTxRef>`}
+	"<TxSts>RJCT</TxSts><StsRsnInf><Rsn><Prtry>DUPLICATE</Prtry></Rsn></StsRsnInf>", `<TxSts>ACSC</TxSts><OrgnlTxRef><IntrBkSttlmAmt Ccy="JPY">999</IntrBkSttlmAmt></OrgnlTxRef>`,
+	rejection("TM01"), rejection("DT01"), "<OrgnlEndToEndId>ANOTHER</OrgnlEndToEndId><TxSts>ACSC</TxSts>"}
 
 func (s *randomStory) play() {
 	s.byMessages = s.random.IntN(2) == 0
@@ -62,6 +64,9 @@ func (s *randomStory) play() {
 		{"a backup", 2, s.backUp},
 		{"a loss", 2, s.lose},
 		{"the owner looks", 2, s.lookAfter},
+		{"a payment is undone by a restore in place", 1, s.payAndRestoreInPlace},
+		{"a payment is undone by a backup of the last release", 1, s.payAndRestoreLastRelease},
+		{"an order is made again, and the first is then rejected", 2, s.orderAgain},
 	}
 	var draws []int
 	for i, event := range events {
@@ -124,6 +129,62 @@ func (s *randomStory) lose() {
 		for _, path := range must.Get(filepath.Glob(s.path("bank", "outbox", "*.xml"))) { // The link has had those.
 			must.Do(os.Remove(path))
 		}
+	}
+}
+
+// sellAndPay plays a new deal up to some moment of its payment, and forgets them all.
+func (s *randomStory) sellAndPay(afterSale func()) {
+	s.sell()
+	afterSale()
+	s.start()
+	s.wait(time.Duration(s.random.IntN(3000)) * time.Millisecond)
+	s.kill()
+	s.takeOrders()
+	for _, d := range s.deals {
+		s.forgotten[d] = true
+	}
+}
+
+func (s *randomStory) payAndRestoreInPlace() {
+	s.start()
+	s.sellAndPay(func() { s.wait(time.Duration(s.random.IntN(700)) * time.Millisecond); s.backUp() })
+	if s.random.IntN(2) == 0 {
+		s.restart(s.bonds)
+	}
+	s.editAccounts()
+	s.copyOver("agent", "agent.backup", []string{"*", logName}[s.random.IntN(2)])
+	if s.random.IntN(2) == 0 {
+		s.copyOver("bank", "bank.backup", ".*")
+		s.copyOver("bank/outbox", "bank.backup/outbox", ".*")
+	}
+}
+
+// payAndRestoreLastRelease sets the agent up from the secrets and the books alone, as release 0.3 left them before any lock.
+func (s *randomStory) payAndRestoreLastRelease() {
+	s.sellAndPay(func() {})
+	s.editAccounts()
+	s.loseAllBut(seedName)
+	books := (&Network{Ledger: s.cash}).booksOf(instruction.Account{Member: s.buyersBank})
+	must.Do(os.WriteFile(s.path("agent", booksName), fmt.Appendf(nil, `{"%d":%q}`, buyerMember, books), 0o600))
+}
+
+// orderAgain is an owner who hears that an order can't be carried out, and mends the cause before the bank has answered.
+func (s *randomStory) orderAgain() {
+	s.start()
+	d := s.sell()
+	for d.side.Lock.Amount%3 != 0 {
+		d = s.sell()
+	}
+	s.wait(3 * time.Second)
+	s.takeOrders()
+	if i := slices.IndexFunc(s.orders, func(order bankOrder) bool { return order.deal == d }); i >= 0 {
+		s.locked(func() { s.orders, d.isMended = slices.Delete(s.orders, i, i+1), true })
+		s.decide(d.id + ".unsent")
+		s.wait(3 * time.Second)
+		s.takeOrders()
+		s.answer(d, "-odd", rejection("AC04"))
+		s.wait(3 * time.Second)
+		os.Remove(s.path("bank", "inbox", d.id+"-odd.xml"))
 	}
 }
 

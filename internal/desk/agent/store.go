@@ -21,6 +21,8 @@ import (
 const (
 	// The seed and the log can't be made again.
 	seedName, logName = "secrets.key", "payments.log"
+	// lengthStem begins the name of the tally that has the log's length.
+	lengthStem = "payments.length-"
 	// The progress only spares reading the whole history, and any older copy of it is as good.
 	progressName = "progress.json"
 	// booksName marks a directory of release 0.3, which had no log.
@@ -122,19 +124,22 @@ func (a *Agent) headLog(hasNewSecrets bool) error {
 	if err != nil {
 		return err
 	}
-	books, err := a.readBooks()
-	if err != nil {
+	_, err = os.Stat(a.path(booksName))
+	hasBooks := err == nil
+	if !hasBooks && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	last, next := a.payments.heading, heading{Chain: a.secrets.chain, Member: a.Signer.Member, Seed: a.secrets.seed.Hash(), File: identity, Damaged: a.payments.damaged}
-	isWhole := last != nil && last.Seed == next.Seed && last.File.Matches(identity) && last.Damaged == next.Damaged
+	last, next := a.payments.heading, heading{Chain: a.secrets.chain, Member: a.Signer.Member, Seed: a.secrets.seed.Hash(), File: identity,
+		Tally: a.payments.length.identity, Damaged: a.payments.damaged}
+	isWhole := last != nil && last.Seed == next.Seed && last.File.Matches(identity) && last.Tally.Matches(next.Tally) && last.Damaged == next.Damaged
 	first := line{Heading: &next}
 	switch {
 	case hasNewSecrets:
 		next.Gap = gap{HoldsOlder: true, HasNewSecrets: true}
-	case books != nil && (last == nil && next.Damaged == 0 || isWhole && (last.Gap.HasNewSecrets || !last.Gap.HoldsOlder)):
-		next.Gap = gap{Restarts: a.next.Restarts, Books: books}
-	case isWhole && books == nil:
+	case hasBooks && (last == nil && next.Damaged == 0 || isWhole && (last.Gap.HasNewSecrets || !last.Gap.HoldsOlder)):
+		// This may be a backup from before the upgrade, so what has started is looked for, and never taken up.
+		next.Gap, first.IsLoss = gap{Restarts: a.next.Restarts}, true
+	case isWhole && !hasBooks:
 		return nil
 	default:
 		a.Log.Warn("the log of payments is missing, damaged or a copy, so no older lock is paid for without your word", "file", a.path(logName))
@@ -143,22 +148,10 @@ func (a *Agent) headLog(hasNewSecrets bool) error {
 			return err
 		}
 	}
-	if err := a.payments.add(first); err != nil || books == nil {
+	if err := a.payments.add(first); err != nil || !hasBooks {
 		return err
 	}
 	return removeAll(a.path(booksName))
-}
-
-// readBooks returns nil unless release 0.3 was the last to run.
-func (a *Agent) readBooks() (books map[uint64]string, _ error) {
-	text, err := os.ReadFile(a.path(booksName))
-	if err == nil {
-		err = json.Unmarshal(text, &books)
-	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%s: %w", a.path(booksName), err)
-	}
-	return books, nil
 }
 
 func (a *Agent) loadProgress() error {

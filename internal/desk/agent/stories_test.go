@@ -3,12 +3,14 @@ package agent
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 // inBothWays plays a story with each connector. The office itself fails it if a deal is paid twice, or bonds go the wrong way.
@@ -182,6 +184,11 @@ func TestADirectoryOfTheLastReleaseGoesOn(t *testing.T) {
 		}
 		must.Do(os.WriteFile(o.path("agent", booksName), fmt.Appendf(nil, `{"%d":%q}`, buyerMember, books), 0o600))
 		o.work()
+		o.expect(sent, instruction.Settled, 1)
+		o.expect(staged, instruction.BeingPaid, 0) // Bug 1578: this may be a backup, and the payment may have been made since.
+		o.expectNamed(staged, lostPayment)
+		o.decide(staged.id + ".unsent")
+		o.work()
 		for _, d := range []*deal{sent, staged, unseen} {
 			o.expect(d, instruction.Settled, 1)
 		}
@@ -316,5 +323,129 @@ func TestAPaymentInDoubtWithNoAccountsIsLoggedOnlyOnce(t *testing.T) {
 		if lines := strings.Count(string(must.Get(os.ReadFile(o.path("agent", logName)))), `"ordered"`); lines != 1 {
 			o.Errorf("the log has the order %d times", lines)
 		}
+	})
+}
+
+// payAfterABackup pays for a lock, and has a restart undo its start. The backup is from just before the agent saw it.
+func (o *office) payAfterABackup() *deal {
+	o.kill()
+	d := o.sell()
+	locked := o.bonds.height
+	o.restore("backup", "agent")
+	o.work()
+	o.kill()
+	o.bonds.restart(locked + 1)
+	o.buyersBank = 21
+	os.RemoveAll(o.path("bank"))
+	return d
+}
+
+// Bug 1577.
+func TestALogThatIsRestoredInPlaceCountsAsLost(t *testing.T) {
+	for _, pattern := range []string{"*", logName} {
+		inBothWays(t, func(o *office) {
+			d := o.payAfterABackup()
+			o.copyOver("agent", "backup", pattern)
+			o.work()
+			o.expect(d, instruction.Locked, 1)
+			o.expectNamed(d, olderLock)
+		})
+	}
+}
+
+func TestALogFromASnapshotOfItsVolumePaysNothingTwice(t *testing.T) {
+	if openbug.Fails(t, 1711, "deal 1 is paid twice") {
+		return
+	}
+	inBothWays(t, func(o *office) {
+		o.payAfterABackup()
+		tallyIn := func(directory string) string {
+			return filepath.Base(must.Get(filepath.Glob(o.path(directory, lengthStem+"*")))[0])
+		}
+		must.Do(os.Rename(o.path("agent", tallyIn("agent")), o.path("agent", tallyIn("backup"))))
+		o.copyOver("agent", "backup", "*")
+		o.work()
+	})
+}
+
+// orderTwice returns a deal whose first order can't be carried out, and the id of its second, which is with the bank.
+func (o *office) orderTwice() (_ *deal, second string) {
+	o.byMessages = true
+	o.start()
+	d := o.sell()
+	o.wait(10 * time.Second)
+	o.restore("backup", "bank")
+	o.takeOrders()
+	o.orders = nil
+	o.decide(d.id + ".unsent")
+	o.wait(10 * time.Second)
+	second = must.Get(readTerms(must.Get(os.ReadFile(o.path("bank", "outbox", d.id+".pacs.009.xml"))))).Order
+	o.takeOrders()
+	return d, second
+}
+
+// Bug 1579.
+func TestOnlyTheRejectionOfTheLastOrderReturnsTheBonds(t *testing.T) {
+	inOffice(t, 0, func(o *office) {
+		d, second := o.orderTwice()
+		for _, names := range []string{"", "<OrgnlInstrId>" + d.id + "</OrgnlInstrId>"} {
+			o.answer(d, "", names+rejection("AC04"))
+			o.wait(10 * time.Second)
+			o.expectNamed(d, unclearAnswer)
+		}
+		o.orders = nil
+		o.answer(d, "", "<OrgnlGrpInf><OrgnlMsgId>"+second+"</OrgnlMsgId></OrgnlGrpInf>"+rejection("AC04"))
+		o.work()
+		o.expect(d, instruction.Returned, 0)
+	})
+}
+
+// rejectInOldFolders has the first order rejected, in folders from before the second.
+func (o *office) rejectInOldFolders(d *deal) {
+	o.restore("bank", "backup")
+	os.Remove(o.path("bank", "outbox", d.id+".pacs.009.xml"))
+	o.answer(d, "", rejection("AC04"))
+	o.start()
+	o.wait(time.Minute)
+	o.expect(d, instruction.BeingPaid, 0)
+}
+
+// Bug 1579.
+func TestRestoredFoldersDoNotMakeTheFirstOrderTheLast(t *testing.T) {
+	inOffice(t, 0, func(o *office) {
+		d, _ := o.orderTwice()
+		o.kill()
+		o.rejectInOldFolders(d)
+	})
+}
+
+func TestASecondOrderIsHeededWhenBothTheLogAndTheFoldersLackIt(t *testing.T) {
+	if openbug.Fails(t, 1712, "is returned, and has been paid for or yet may be") {
+		return
+	}
+	inOffice(t, 0, func(o *office) {
+		d, _ := o.orderTwice()
+		o.kill()
+		o.loseAllBut(seedName)
+		o.rejectInOldFolders(d)
+	})
+}
+
+// Bug 1577.
+func TestAnOutboxThatIsRestoredInPlaceSendsNothingAgain(t *testing.T) {
+	inOffice(t, 0, func(o *office) {
+		o.byMessages = true
+		o.start()
+		d := o.sell()
+		for len(must.Get(filepath.Glob(o.path("bank", "outbox", ".*.staged")))) == 0 {
+			o.wait(time.Millisecond)
+		}
+		o.restore("backup", "bank")
+		o.wait(10 * time.Second)
+		o.kill()
+		o.takeOrders()
+		o.copyOver("bank/outbox", "backup/outbox", ".*")
+		o.work()
+		o.expect(d, instruction.Settled, 1)
 	})
 }

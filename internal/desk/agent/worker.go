@@ -97,6 +97,9 @@ const usedHashes = "the hashes have been used for another trade"
 func (w *worker) begin(ctx context.Context, last *entry, isStarted bool) (err error) {
 	w.await(stillOpen)
 	next := entry{Payment: w.dated(w.payment), Finding: Finding{Stage: prepared}}
+	if last != nil {
+		next.Repeat = last.Repeat
+	}
 	if isStarted && last.Stage == prepared {
 		w.await(notOrdered)
 		next.Route = last.Route
@@ -156,6 +159,9 @@ func (w *worker) startAgain(ctx context.Context, last *entry) error {
 func (w *worker) search(ctx context.Context, last *entry, d Doubt) error {
 	w.await(d)
 	next := entry{Payment: w.dated(w.payment), IsStale: true}
+	if last != nil {
+		next.Repeat = last.Repeat
+	}
 	if last != nil && last.Route != (Route{}) {
 		next = *last
 	} else {
