@@ -1,6 +1,7 @@
 package drafts
 
 import (
+	"cmp"
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
@@ -58,6 +59,11 @@ func ParseDraft(data []byte, latest *epoch.Epoch) (*Draft, error) {
 	if file.ChainID != latest.Chain {
 		return nil, fmt.Errorf("chain_id: the draft is for another network than %v", latest.Chain)
 	}
+	// A signature covers the lack of a secret, so only an unsigned draft must say that this is meant.
+	kind, _ := instruction.ParseKind(file.Terms["kind"]) // Parse reports what is wrong with it.
+	if _, hasSecret := file.Terms["secret"]; kind == instruction.Unlock && !hasSecret && len(file.Signatures) > 0 {
+		file.Terms[unpaidName] = cmp.Or(file.Terms[unpaidName], "true")
+	}
 	in, err := Parse(file.Terms, 0, file.Expiry.UnixMilli())
 	if err != nil {
 		return nil, err
@@ -83,7 +89,7 @@ func (d *Draft) MarshalJSON() ([]byte, error) {
 	for _, field := range receipt.Describe(&d.Instruction) {
 		file.Terms[field.Name] = field.Value
 	}
-	if d.Kind == instruction.Unlock && d.Secret == nil {
+	if d.Kind == instruction.Unlock && d.Secret == nil && len(d.Signatures) == 0 {
 		file.Terms[unpaidName] = "true"
 	}
 	for _, signature := range d.Signatures {

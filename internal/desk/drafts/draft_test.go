@@ -75,3 +75,17 @@ func TestADraftThatSaysTwoThingsIsRefused(t *testing.T) {
 		}
 	}
 }
+
+// Bug 1580. Release 0.3 neither writes nor reads the field unpaid.
+func TestASignedDraftOfAnUnpaidUnlockIsAsTheLastReleaseHasIt(t *testing.T) {
+	d := &Draft{Instruction: instruction.Instruction{Kind: instruction.Unlock, Ref: "U", By: 1, Target: "S", Unpaid: true, Expiry: 1 << 41}, Epoch: network}
+	unsigned := must.Get(json.Marshal(d))
+	if _, err := ParseDraft(bytes.Replace(unsigned, []byte(`,"unpaid":"true"`), nil, 1), network); err == nil {
+		t.Error("an unsigned draft gives bonds away without saying so")
+	}
+	d.Signatures = []instruction.Signature{{Member: 1, SignedAt: 1 << 40}}
+	signed := must.Get(json.Marshal(d))
+	if read, err := ParseDraft(signed, network); err != nil || !read.Unpaid || bytes.Contains(signed, []byte(unpaidName)) {
+		t.Errorf("%s gives %v", signed, err)
+	}
+}
