@@ -29,7 +29,7 @@ var (
 func (r *Row) Number(column string, decimals int) string {
 	text := r.Trimmed(column)
 	if r.mayGoOnInNextField(column) {
-		r.Fail(column, "may go on in the next field, since the line has more fields than the header; write numbers without commas")
+		r.Fail(column, "may go on in the next field, which is a remark or beyond the header; write numbers without commas")
 	}
 	if r.commaSeparated && isPlain(text) {
 		return text
@@ -63,8 +63,13 @@ func isPlain(number string) bool {
 	return strings.Trim(number, "0123456789.") == "" && strings.Count(number, ".") < 2
 }
 
-// mayGoOnInNextField tells a last separator from the comma of 1,497.50, which has pushed an empty field off the line's end.
+// mayGoOnInNextField tells a last separator from the comma of 1,497.50, which has pushed an empty field off the line's end,
+// or the rest of the number into a remark.
 func (r *Row) mayGoOnInNextField(column string) bool {
 	place := r.places[slices.Index(r.columns, column)]
-	return r.commaSeparated && len(r.fields) > r.headerFields && place >= 0 && restOfNumber.MatchString(r.fields[place+1])
+	if !r.commaSeparated || place < 0 || place+1 >= len(r.fields) {
+		return false
+	}
+	isBeforeRemark := slices.Contains(r.remarks, place+1) && hasText(r.fields[place]) && !strings.ContainsAny(r.fields[place], ".,")
+	return (len(r.fields) > r.headerFields || isBeforeRemark) && restOfNumber.MatchString(r.fields[place+1])
 }

@@ -112,6 +112,9 @@ func (r *Reader) locateColumns() error {
 		r.row.columns, r.row.places = append(r.row.columns, column), append(r.row.places, place)
 	}
 	for place, name := range r.header {
+		if forPeople.MatchString(name) && !slices.Contains(r.row.columns, name) {
+			r.row.remarks = append(r.row.remarks, place)
+		}
 		if r.format.NoOthers && name != "" && !slices.Contains(r.row.columns, name) && !forPeople.MatchString(name) {
 			return fmt.Errorf("the column %.60q is none of %s", r.row.fields[place], r.columnNames())
 		}
@@ -167,6 +170,11 @@ func (r *Reader) checkShape() error {
 			return fmt.Errorf("%.60q is in column %d, which has no name", field, place+1)
 		}
 	}
+	for _, place := range r.row.remarks {
+		if place < len(fields) && r.holdsARow(fields[place]) {
+			return errors.New(`its remark goes on over what looks like another line; a " begins a quotation, so write it as """"`)
+		}
+	}
 	if r.format.NoShortLines && len(fields) < len(r.header) {
 		return fmt.Errorf("it has %d fields, and the header %d", len(fields), len(r.header))
 	}
@@ -175,6 +183,11 @@ func (r *Reader) checkShape() error {
 		return fmt.Errorf("the file ends in %.60q without a line end, so it may have been cut short; if it is whole, end the line", last)
 	}
 	return nil
+}
+
+// holdsARow reports whether a field has a line end, and the separators of a whole row, as the text between two ditto marks has.
+func (r *Reader) holdsARow(field string) bool {
+	return strings.Contains(field, "\n") && strings.Count(field, string(r.records.Comma)) >= len(r.header)-1
 }
 
 // ofFixedLength matches a date, an ISIN or a key. If one of those is cut short, its own check fails.

@@ -23,6 +23,8 @@ type Row struct {
 	commaSeparated bool
 	// headerFields counts the header's fields, even empty ones at its end.
 	headerFields int
+	// remarks has the places of the columns for people.
+	remarks []int
 	// endsInRequired says that the header's last column is one that the format requires.
 	endsInRequired bool
 	err            error
