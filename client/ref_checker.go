@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -50,7 +51,7 @@ type refChecker struct {
 	// restarts counts those of the chain that the client reads. latest returns the last epoch that it knows.
 	restarts int
 	latest   func() *epoch.Epoch
-	// directory is this chain's part of Options.Cache, or empty. A restart begins another, since it uses heights again.
+	// directory is this chain's part of Options.Cache, or empty.
 	directory string
 	// migratedAt is the last height of the chain that this one continues, or 0.
 	migratedAt uint64
@@ -81,9 +82,6 @@ func newRefChecker(c *Client) *refChecker {
 	}
 	if c.options.Cache != "" {
 		r.directory = filepath.Join(c.options.Cache, c.ChainID().String())
-		if r.restarts > 0 {
-			r.directory = filepath.Join(r.directory, fmt.Sprint("restart-", r.restarts))
-		}
 	}
 	return r
 }
@@ -133,10 +131,31 @@ func (r *refChecker) keysOf(member uint64) *usedKeys {
 	if r.keys[member] == nil {
 		r.keys[member] = &usedKeys{network: r.network}
 		if r.directory != "" {
-			r.keys[member].path = filepath.Join(r.directory, fmt.Sprintf("member-%d.refs", member))
+			r.keys[member].path = r.cacheOf(member)
 		}
 	}
 	return r.keys[member]
+}
+
+// cacheOf returns the path of a member's keys. Each restart has a directory, so that a client of the lost chain can't write there.
+// It takes over the last file from before, which may be the only copy if the archives are lost. A cache counts for nothing until
+// a page continues it, so one of a lost chain does no harm.
+func (r *refChecker) cacheOf(member uint64) string {
+	after := func(restarts int) string {
+		name := fmt.Sprintf("member-%d.refs", member)
+		if restarts == 0 {
+			return filepath.Join(r.directory, name)
+		}
+		return filepath.Join(r.directory, fmt.Sprint("restart-", restarts), name)
+	}
+	path := after(r.restarts)
+	for earlier := r.restarts - 1; earlier >= 0; earlier-- {
+		if _, err := os.Stat(path); err == nil || os.MkdirAll(filepath.Dir(path), 0o700) != nil {
+			break
+		}
+		_ = os.Rename(after(earlier), path) // The cache works without it.
+	}
+	return path
 }
 
 func (r *refChecker) awaitStop() {

@@ -26,7 +26,8 @@ const (
 	// Outcomes gives each outcome a receipt by history. A whole page then takes one finality proof.
 	Outcomes = history.Outcomes
 	// Receipts gives each outcome the receipt of its own block, which is shorter, but takes a finality proof for each
-	// block. An outcome from before a migration has no such block, and comes as for Outcomes.
+	// block. An outcome from before a migration has no such block, and comes as for Outcomes. So does one whose
+	// block is older than a restart can vouch for.
 	Receipts = history.Receipts
 )
 
@@ -151,13 +152,17 @@ func (v *Verifier) OpenFeed(finality, page []byte, from Cursor, detail Detail) (
 
 // appendOutcomes appends those outcomes of a page's entry whose numbers are at least from.
 func (v *Verifier) appendOutcomes(outcomes []FeedOutcome, page *provenPage, index int, from uint64) (_ []FeedOutcome, err error) {
-	entry, block := &page.Entries[index], page.blockOf(index)
+	entry, block, hasOwnProof := &page.Entries[index], page.blockOf(index), false
 	if entry.Detail == Receipts {
-		if block, err = v.VerifyBlock(entry.Finality); err != nil {
+		own, err := v.VerifyBlock(entry.Finality)
+		if err != nil {
 			return nil, err
 		}
-		if block.Height != entry.To.Height || block.Time != entry.To.Time {
+		if own.Height != entry.To.Height || own.Time != entry.To.Time {
 			return nil, errors.New("page: an entry has the proof of another block")
+		}
+		if own.unlistedIn == nil {
+			block, hasOwnProof = own, true
 		}
 	}
 	for i, item := range entry.Items {
@@ -166,7 +171,7 @@ func (v *Verifier) appendOutcomes(outcomes []FeedOutcome, page *provenPage, inde
 		case outcome.Number < from:
 			continue
 		case len(item.Leaf) == 0:
-		case entry.Detail == Receipts:
+		case hasOwnProof:
 			outcome.Receipt, err = block.Open(item.Path.Append(wire.AppendBytes(nil, item.Leaf)))
 		default:
 			outcome.Receipt, err = page.receipt(block, index, i)
@@ -207,7 +212,7 @@ func (b *Block) openPage(encoded []byte) (*provenPage, error) {
 // blockOf returns what the page proves of an entry's block.
 func (p *provenPage) blockOf(entry int) *Block {
 	e := &p.Entries[entry]
-	return &Block{ChainID: p.head.ChainID, Height: e.To.Height, Time: e.To.Time, Electorate: p.head.Electorate, finality: p.head.finality, calendar: p.head.calendar}
+	return &Block{ChainID: p.head.ChainID, Height: e.To.Height, Time: e.To.Time, Electorate: p.head.Electorate, finality: p.head.finality, unlistedIn: p.head.unlistedIn, calendar: p.head.calendar}
 }
 
 // receipt returns the receipt by history of one outcome. Its inclusion takes kilobytes, and few are ever saved, so that

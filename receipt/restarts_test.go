@@ -14,6 +14,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 // A restartStep starts a new verifier, with some restarts confirmed, or gives the last one handovers or a proof.
@@ -378,5 +379,22 @@ func TestAFileOfHandoversConfirmsNothing(t *testing.T) {
 			t.Errorf("want %s, got %s in epoch %d", want, got, loaded.Epoch())
 		}
 		must.Succeed(t, SaveConfirmed(ConfirmedBeside(path), restart.Change.Hash()))
+	}
+}
+
+// Release 0.3 did not name the common height as lost when its list was too short.
+func TestAnUndoneReceiptBelowAShortListOfRelease03DoesNotVerify(t *testing.T) {
+	if openbug.Fails(t, 1491, "it is accepted") {
+		return
+	}
+	s := &forkedChain{t: t}
+	s.begin()
+	kept, undone := s.grow(s.kept, 8, 1), s.receiptAt(s.lost, 5)
+	terms := &epoch.Restart{Base: kept[8].Header, Kept: []chain.Hash{kept[7].Hash()}, Lost: []epoch.LostBlock{{Height: 10, Block: s.lost[10].Hash()}}}
+	restart, verifier := s.SignRestart(s.History.Latest(), terms, operators...), must.Get(NewVerifier(s.Genesis))
+	verifier.Confirm(restart.Change.Hash())
+	must.Succeed(t, verifier.Extend(restart.Append(nil)))
+	if _, err := verifier.Verify(undone); err == nil {
+		t.Error("it is accepted")
 	}
 }

@@ -196,6 +196,9 @@ func (r *lossReport) print(output io.Writer) error {
 	table := tabwriter.NewWriter(buffered, 0, 0, 2, ' ', 0)
 	printLosses(table, "", slices.DeleteFunc(slices.Clone(r.Lost), func(l *statement.Loss) bool { return l.IsStop }))
 	printLosses(table, "These refusals, voids, holds and cancellations were undone:\n", slices.DeleteFunc(slices.Clone(r.Lost), func(l *statement.Loss) bool { return !l.IsStop }))
+	for _, loss := range r.Unjudged {
+		fmt.Fprintf(table, "%s of member %d, of height %d, may be lost: no node has given the history from there.\n", printable(loss.Ref), loss.Sender, loss.Height)
+	}
 	for _, caution := range r.Renewal.Cautions {
 		fmt.Fprintf(table, "%s of member %d %s.\n", printable(caution.Ref), caution.Sender, caution.Advice)
 	}

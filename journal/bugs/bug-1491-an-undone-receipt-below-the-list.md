@@ -10,4 +10,4 @@
 
 **The cost.** After such a restart, which one from an old backup often is, old receipts must be fetched again. Release 0.3 left no mark, so its restart counts as untraced only if it lists its default of 2,000 blocks. One of its restarts with a shorter list, and a fork that release 0.2 resolved without a restart, have nothing signed by which a verifier could tell.
 
-`TestADraftSaysWhetherItHasTracedTheLostChain`, and `TestSharedRestarts`, whose cases the TypeScript client runs too.
+`TestADraftSaysWhetherItHasTracedTheLostChain`, and `TestSharedRestarts`, whose cases the TypeScript client runs too. `TestAnUndoneReceiptBelowAShortListOfRelease03DoesNotVerify` is expected to fail.

@@ -243,6 +243,8 @@ func describeMovement(quantity, asset, account string, counterparty uint64) stri
 type Findings struct {
 	// Lost is in the order of the old chain.
 	Lost []*Loss `json:"lost"`
+	// Unjudged are from below the list of an untraced restart, where no node has given the history. They may stand or not.
+	Unjudged []*Loss `json:"unjudged,omitempty"`
 	// Common is as Losses.Common. Since is a date from which on the chains may differ.
 	Common  uint64           `json:"common_height"`
 	Since   instruction.Date `json:"replay_from"`
@@ -260,7 +262,7 @@ func (l *Losses) Find(ctx context.Context, c *client.Client, signer instruction.
 		}
 	}
 	now := l.refsOfRecords()
-	err = c.Feed(ctx, signer, client.FeedRequest{From: receipt.Cursor{Height: found.Common + 1}, OfThisChain: true}, func(page *receipt.FeedPage) error {
+	readFrom, err := l.read(ctx, c, signer, func(page *receipt.FeedPage) error {
 		for _, o := range page.Outcomes {
 			found.Since = min(found.Since, o.BusinessDate())
 			l.bearOutAll(o)
@@ -276,6 +278,13 @@ func (l *Losses) Find(ctx context.Context, c *client.Client, signer instruction.
 	if err != nil {
 		return found, err
 	}
+	l.all = slices.DeleteFunc(l.all, func(loss *Loss) bool {
+		if loss.Height >= readFrom || loss.isKept {
+			return false
+		}
+		found.Unjudged = append(found.Unjudged, loss)
+		return true
+	})
 	found.Renewal = newRenewer(l.member, l.all).renew(open.Trades, now)
 	for _, loss := range l.all {
 		found.Since = min(found.Since, loss.Date)
@@ -290,6 +299,32 @@ func (l *Losses) Find(ctx context.Context, c *client.Client, signer instruction.
 	}
 	slices.SortStableFunc(found.Lost, func(a, b *Loss) int { return cmp.Compare(a.Height, b.Height) })
 	return found, nil
+}
+
+// read reads the history since the chains parted, and returns the height from which it has. After an untraced restart that is
+// all of it, which may have been lost with the archives. It then makes do with the heights that the restart lists.
+func (l *Losses) read(ctx context.Context, c *client.Client, signer instruction.Signer, each func(*receipt.FeedPage) error) (from uint64, _ error) {
+	const patience = 30 * time.Second
+	feed := func(ctx context.Context, from uint64, each func(*receipt.FeedPage) error) (uint64, error) {
+		return from, c.Feed(ctx, signer, client.FeedRequest{From: receipt.Cursor{Height: from}, OfThisChain: true}, each)
+	}
+	listed := l.restarts[len(l.restarts)-1].Common&^1 + 1
+	if from = l.Common() + 1; from >= listed || !slices.ContainsFunc(l.restarts, func(r receipt.Restart) bool { return r.MayGoDeeper && l.sureOf(r) < from }) {
+		return feed(ctx, from, each)
+	}
+	whole, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	hasBegun, waiting := false, time.AfterFunc(patience, giveUp) // New archives say for ever that they are repairing.
+	defer waiting.Stop()
+	_, err := feed(whole, from, func(page *receipt.FeedPage) error {
+		hasBegun = true
+		waiting.Stop()
+		return each(page)
+	})
+	if err == nil || hasBegun || ctx.Err() != nil || whole.Err() == nil && !errors.Is(err, client.ErrPruned) {
+		return from, err
+	}
+	return feed(ctx, listed, each)
 }
 
 // refsOfRecords returns a map that has a key for each ref which the records name.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api/apitest"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
@@ -96,5 +97,30 @@ func TestARowBelowTheListOfAnUntracedRestartCanBeLost(t *testing.T) {
 	must.Succeed(t, losses.AddExport(strings.NewReader(before), false))
 	if kept.expectLost(losses, "lost"); losses.Common() != 0 {
 		t.Errorf("it vouches for all up to height %d", losses.Common())
+	}
+}
+
+// Bug 1563.
+func TestWithoutAnArchiveOnlyWhatAnUntracedRestartListsIsJudged(t *testing.T) {
+	p := newPast(t)
+	p.Chain = apitest.StartPruning(t, 1, 0, func(file *genesis.File) {
+		file.Time, file.Parameters.CheckpointInterval = uint64(p.began.UnixMilli()), 8
+	})
+	for ref := range 60 {
+		p.Offer(p.Transfer(ref, 1).Encode())
+		p.stepAt(time.Hour, 2)
+	}
+	confirmed := []genesis.Hash{p.RestartUntraced()}
+	p.stepAt(3*time.Hour, 4)
+	p.client = must.Get(client.New(client.Options{Genesis: p.Genesis, Nodes: []client.Node{{Address: p.Nodes[0].Address}}, ConfirmedRestarts: confirmed}))
+	defer p.client.Close()
+	must.Get(p.client.Final(p.past()))
+	losses := p.losses()
+	restart := losses.restarts[0]
+	must.Succeed(t, losses.AddReceipt(receipt.Claim{Instruction: *p.Transfer(0, 1), Height: 1}, restart))
+	must.Succeed(t, losses.AddReceipt(receipt.Claim{Instruction: *p.Transfer("lost", 1), Height: restart.Base + 1}, restart))
+	found, err := losses.Find(p.past(), p.client, p.signer(1))
+	if err != nil || len(found.Lost) != 1 || found.Lost[0].Ref != "lost" || len(found.Unjudged) != 1 {
+		t.Errorf("%d are lost, and %d unjudged: %v", len(found.Lost), len(found.Unjudged), err)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -100,14 +101,17 @@ func (r *Replica) open(opening *io.SectionReader, replayAll bool, now time.Time,
 	if r.shelves, err = openShelves(r.store, r.network.Genesis, r.network.Origin.Height, r.readForCutter); err != nil {
 		return err
 	}
-	checkpoints := r.store.Checkpoints()
-	start, err := r.newestBase(opening)
+	checkpoints, ceiling := r.store.Checkpoints(), uint64(math.MaxUint64)
+	if height, found := r.checkpointForRestart(checkpoints); found {
+		ceiling, replayAll = height, true
+	}
+	start, err := r.newestBase(opening, ceiling)
 	if err != nil {
 		return err
 	}
 	for next := start; next != nil; {
 		if start, err = next, r.adopt(next); err == nil {
-			next, err = r.newestThat(r.advanceTo)
+			next, err = r.newestThat(r.advanceTo, ceiling)
 		}
 		if err != nil {
 			return err
@@ -141,6 +145,28 @@ func (r *Replica) open(opening *io.SectionReader, replayAll bool, now time.Time,
 			return err
 		}
 	}
+}
+
+// checkpointForRestart returns an older checkpoint to open from, if the newest would leave nothing to offer after a restart.
+//
+// Peers take a checkpoint only with a later block that vouches for it, and only executing that block gives its summary. Say that
+// the disk has 510 and 546, and the chain has stalled at 548. The blocks from 546 on vouch for 528, which was never saved. This
+// may be the only ledger, and then no block follows until peers have one. So it replays from 510.
+func (r *Replica) checkpointForRestart(held []uint64) (height uint64, found bool) {
+	cuts := r.network.Cuts()
+	if len(cuts) == 0 || r.store.Height() > cuts[len(cuts)-1].Base.Height || len(held) < 2 {
+		return 0, false
+	}
+	older, newest := held[len(held)-2], held[len(held)-1]
+	if file, err := r.readCheckpoint(newest); err != nil || slices.Contains(held, file.summary.vouched.height) {
+		return 0, false
+	}
+	for between := older + 1; between <= newest; between++ {
+		if _, _, err := r.readBlock(between); err != nil {
+			return 0, false
+		}
+	}
+	return older, true
 }
 
 // A node that has been away for leastAbsence will skip to a peer's checkpoint, so it replays only as many instructions as take a
@@ -215,9 +241,11 @@ func (r *Replica) readBlock(height uint64) (store.Listing, [][]byte, error) {
 	return listing, batches, err
 }
 
-func (r *Replica) newestBase(opening *io.SectionReader) (*base, error) {
-	if start, err := r.newestThat(r.loadWhole); start != nil || err != nil {
-		return start, err
+func (r *Replica) newestBase(opening *io.SectionReader, ceiling uint64) (*base, error) {
+	for _, highest := range slices.Compact([]uint64{ceiling, math.MaxUint64}) { // Those below the ceiling may be damaged.
+		if start, err := r.newestThat(r.loadWhole, highest); start != nil || err != nil {
+			return start, err
+		}
 	}
 	start, err := r.loadOpening(opening)
 	if err != nil {
@@ -229,11 +257,13 @@ func (r *Replica) newestBase(opening *io.SectionReader) (*base, error) {
 // ErrOpening means that there is no checkpoint, and the opening positions are damaged or another chain's.
 var ErrOpening = errors.New("it has no state to start from")
 
-// newestThat returns the newest stored checkpoint that can be loaded in some way, or nil.
-func (r *Replica) newestThat(load func(checkpointFile) (*base, error)) (*base, error) {
+// newestThat returns the newest stored checkpoint, up to a height, that can be loaded in some way, or nil.
+func (r *Replica) newestThat(load func(checkpointFile) (*base, error), ceiling uint64) (*base, error) {
 	for _, height := range slices.Backward(r.store.Checkpoints()) {
 		if r.ledger != nil && height <= r.Final().Height {
 			break
+		} else if height > ceiling {
+			continue
 		}
 		var start *base
 		file, err := r.readCheckpoint(height)

@@ -1,0 +1,77 @@
+package restart
+
+import (
+	"testing"
+
+	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain/chaintest"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
+)
+
+// The relay names a batch that nobody can have, since its hash is made up.
+func TestADraftDoesNotRestOnABatchThatARelayOnlyClaims(t *testing.T) {
+	if openbug.Fails(t, 1498, "it goes on from height 12") {
+		return
+	}
+	w := newWorld(t)
+	blocks, withheld := w.grow(nil, 10, 0), chain.Hash{7}
+	later := w.grow(append(blocks, w.Child(blocks[10], chain.Results{}, withheld)), 12, 0)
+	later[11].Check = w.Certify(later[11].Statement(chain.Check))
+	survey, liar := w.survey(blocks, 100), w.report(3, blocks, 100)
+	liar.Tip, liar.Blocks, liar.Batches = w.lastFinal(later).Seal(), later[10:], []chain.Hash{withheld}
+	survey.AddReport("liar", liar)
+	if handovers, _, err := survey.Draft(Options{}); err == nil && handovers[0].Header.Height > 10 {
+		t.Errorf("it goes on from height %d", handovers[0].Header.Height)
+	}
+}
+
+func TestSignersNeedNotTrustTheDrafterForWhereTheChainsParted(t *testing.T) {
+	if openbug.Fails(t, 1498, "the signers' check passes") {
+		return
+	}
+	w := newWorld(t)
+	common := w.grow(nil, 4, 0)
+	kept, rival := w.grow(common, 40, 1), w.grow(common, 40, 2)
+	survey := w.survey(kept, 100)
+	survey.AddReport("d", w.report(3, rival, 100))
+	handovers, _, err := survey.Draft(Options{Keep: "a", DeclareLoss: true})
+	must.Succeed(t, err)
+	proof, change := must.Get(survey.Prove(handovers)), handovers[0].Change
+	change.Restart.Kept = change.Restart.Kept[10:]
+	file := File{Handovers: []*epoch.Handover{epoch.NewRestart(change.Number, change.Base, change.Restart)}, Ancestry: proof}
+	if _, _, err := file.Check(w.History); err == nil && change.Restart.IsTraced() && change.Restart.Keeps(5, rival[5].Hash()) {
+		t.Error("the signers' check passes a restart that keeps a block of the other chain")
+	}
+}
+
+func TestABackupFromBeforeAHandoverAndARestartCanBeGoneOnFrom(t *testing.T) {
+	if openbug.Fails(t, 1555, "its base is below the handover to epoch 1") {
+		return
+	}
+	w := world{chaintest.New(t, []uint64{1, 1, 1, 1}, ledgertest.Found)}
+	survey := w.survey(w.grow(nil, 10, 0), 100)
+	first, second := ledgertest.Signer(0, 0), ledgertest.Signer(1, 0)
+	handover := w.Change(20, w.Approve(&epoch.SetStakes{Stakes: []epoch.Stake{{Validator: 0, Amount: 2}}}, first, second))
+	earlier := w.Restart([]chain.Header{w.Header(chain.Alone(1), 24)}, first, second)
+	for i, each := range survey.sources {
+		each.Handovers, each.Halt, each.Nonce = []*epoch.Handover{handover, earlier}, nil, chain.Nonce{byte(1 + i)}
+	}
+	_, _, err := survey.Draft(Options{DeclareLoss: true})
+	must.Succeed(t, err)
+}
+
+func TestAChainThatStallsBeforeItsFirstBlockCanBeRestarted(t *testing.T) {
+	if openbug.Fails(t, 1557, "no report has a ledger to go on from") {
+		return
+	}
+	w := newWorld(t)
+	survey := NewSurvey(w.History.Fork())
+	for i, name := range []string{"a", "b", "c", "d"} {
+		survey.AddReport(name, &Report{Key: w.VoteKeys[i].Public(), Nonce: chain.Nonce{byte(1 + i)}, Ledger: []chain.Header{w.Origin.Header}})
+	}
+	_, _, err := survey.Draft(Options{})
+	must.Succeed(t, err)
+}

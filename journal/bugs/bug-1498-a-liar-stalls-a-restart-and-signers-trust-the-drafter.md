@@ -1,0 +1,16 @@
+# Bug 1498: a liar can stall a restart, and signers take the drafter's word for the fork
+
+**Open.** No fix was tried.
+
+**How it showed.** A model-run review of the known issues found it by reading. Two tests of the drafting code now reproduce it. It has not been played on real processes.
+
+- A halt file names a batch that its relay doesn't have, and the draft goes on from above it. No ledger could reach that base, so it would take a second restart.
+- A drafter cuts the lowest hashes off the kept list. The signers' check passes, the restart counts as traced, and it keeps the other chain's blocks below the list.
+
+The desks' wait is the drafter's word too: it is a plain field of the file, and `--wait` sets it.
+
+**The cause.** A halt file has only the hashes of what its relay holds. The restart's file proves the base and its ancestors, but not where a lost chain joins them.
+
+**What it would take.** Halt files with the batches above the other ledgers, and the lost chain's headers in the restart's file. A drafter could still leave a loss out altogether, so each signer should draft from the same files, and compare.
+
+`TestADraftDoesNotRestOnABatchThatARelayOnlyClaims` and `TestSignersNeedNotTrustTheDrafterForWhereTheChainsParted` are expected to fail.

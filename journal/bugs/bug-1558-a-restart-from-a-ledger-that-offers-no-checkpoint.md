@@ -1,0 +1,13 @@
+# Bug 1558: a restart from a sound backup stalled, since that ledger offered no checkpoint
+
+**Open** for a ledger that has no older checkpoint to replay from.
+
+**How it showed.** An independent model-run test of the operators' tools backed up a relay just after it had caught up by replay. It had the checkpoints 510 and 546, and lacked 528. After a restart from 548 no peer could fetch its ledger.
+
+**The cause.** A checkpoint is offered only with a later block that vouches for it, and that is known only by executing the block. The node opened at 546, so it knew of a witness only for 528.
+
+**The fix.** In that state, between a restart and its first final block, the node opens from the checkpoint before, and replays. That opening takes a few intervals' replay longer.
+
+**What remains.** A ledger whose only checkpoint is too new to be vouched for, as when an earlier restart has cut it back, still offers none. Nor does it if it lacks the blocks since the one before. By reading, copying it by hand to relays with enough stake is a way out.
+
+`TestALedgerThatSkippedACheckpointOffersOneAfterARestart`. `TestALedgerWithOnlyItsNewestCheckpointOffersOneAfterARestart` is expected to fail.
