@@ -50,7 +50,7 @@ func TestSharedRestarts(t *testing.T) {
 	var steps []restartStep
 	if *update {
 		s := &forkedChain{t: t}
-		for _, add := range []func(){s.fork, s.forgingOperators, s.falseRestarts, s.rivalHandovers, s.replacedOperators, s.runningChange, s.lostWitnesses, s.shortList, s.carriedKeys} {
+		for _, add := range []func(){s.fork, s.forgingOperators, s.falseRestarts, s.rivalHandovers, s.replacedOperators, s.runningChange, s.lostWitnesses, s.shortList, s.carriedKeys, s.unlistedHistory} {
 			s.begin()
 			add()
 		}
@@ -329,6 +329,18 @@ func (s *forkedChain) shortList() {
 	pay := instruction.Instruction{Kind: instruction.Pay, From: instruction.Account{Member: 1, ID: "a"}, To: instruction.Account{Member: 2, ID: "b"}, Currency: "USD", Amount: 5}
 	paid, signature := (&changingChain{forge: s.forge}).ended(chain.Alone(0), 5, instruction.Settled, pay, ledgertest.Signer(1, 0))
 	s.steps = append(s.steps, restartStep{sharedStep: sharedStep{Name: "an authorisation below the list", Verdict: unproven, Authorisation: JoinAuthorisation(paid, signature, [][]byte{nil})}})
+}
+
+// Bug 1563: the block that proves a receipt by history is itself below the list.
+func (s *forkedChain) unlistedHistory() {
+	past := newForgedPast(s.forge)
+	page := past.page(0, 1, Outcomes)
+	page.Entries[0].Items[1].Leaf = nil
+	const base = (headHeight + 10) &^ 1
+	short := s.SignRestart(s.History.Latest(), &epoch.Restart{Base: s.Header(chain.Alone(0), base), Lost: []epoch.LostBlock{{Height: base - 1}}}, operators...)
+	s.afresh("a desk with a receipt by history, after an untraced restart", short)
+	s.give("the untraced restart", accepted, short)
+	s.show("a receipt by history whose proof is below the list", unproven, Join(past.head, page.Append([]byte{byHistory})))
 }
 
 // Bugs 1494, 1495, 1564 and 1567.

@@ -4,7 +4,7 @@
 
 **The cause.** Only the check of a plain receipt knew that an untraced restart's common height is just where its list ends.
 
-**The fix.** `restart lost` takes the chains to have parted at the origin, and so does the advice for a refused cursor. An authorisation or a statement from below the list is unproven, in Go, TypeScript and the console.
+**The fix.** `restart lost` takes the chains to have parted at the origin, and so does the advice for a refused cursor. An authorisation, a statement or a receipt by history whose proof is below the list is unproven, in Go, TypeScript and the console.
 
 **The cost.** After such a restart `restart lost` reads the member's whole history, which takes an archive. If none answers in 30 s, it judges the listed heights, and names each older record as possibly lost. Reading only from the oldest record would call a transfer lost that the kept chain settled at a lower height.
 

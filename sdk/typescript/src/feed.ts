@@ -78,7 +78,7 @@ export function openFeed(verifier: Verifier, finality: Uint8Array, encoded: Uint
       const number = entry.from.outcomes + BigInt(item);
       if (number < first) return;
       if (leaf.length === 0) opened.withheld.push(number);
-      else opened.outcomes.push({ number, receipt: own ? own.open(inclusion!) : receiptByHistory(verifier.genesis, head, finality, page, index, item) });
+      else opened.outcomes.push({ number, receipt: own && !own.block.unlistedIn ? own.open(inclusion!) : receiptByHistory(verifier.genesis, head, finality, page, index, item) });
     });
   });
   return opened;

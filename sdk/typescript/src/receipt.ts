@@ -193,9 +193,9 @@ export function checkClaims(file: Record<string, unknown>, proven: Record<string
 }
 
 /** receiptByHistory gives the receipt of an outcome in a page that has been opened under a head. */
-export function receiptByHistory(genesis: Genesis, { electorate, restsOn, quorums }: FinalBlock, finality: Uint8Array, page: Page, entry: number, item: number): Receipt {
+export function receiptByHistory(genesis: Genesis, { electorate, restsOn, quorums, unlistedIn }: FinalBlock, finality: Uint8Array, page: Page, entry: number, item: number): Receipt {
   const { to: { height, timeMs }, items } = page.entries[entry];
-  return receiptOf(genesis, items[item].leaf, { height, timeMs, electorate, restsOn, quorums }, finality, () => join([u8(byHistory), page.narrow(entry, item)]));
+  return receiptOf(genesis, items[item].leaf, { height, timeMs, electorate, restsOn, quorums, ...(unlistedIn && { unlistedIn }) }, finality, () => join([u8(byHistory), page.narrow(entry, item)]));
 }
 
 /** receiptOf reads a leaf that has been proven. Few receipts are ever saved, so the file is made only when it is asked for. */
