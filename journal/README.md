@@ -1021,14 +1021,22 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1466](bugs/bug-1466-closed-out-sweep-did-not-settle.md) | a closed-out sweep was said not to have settled | mended |
 | [1467](bugs/bug-1467-a-faulty-relay-ignores-the-sending-time.md) | a faulty relay can settle a plain caller's instruction after its expiry | **open** |
 | [1468](bugs/bug-1468-may-have-settled-exits-as-refused.md) | what may have settled exited as a refusal does | mended |
+| [1469](bugs/bug-1469-void-lines-counted-as-refused.md) | `submit` counted `VOID` lines that had worked as refused | mended |
 | [1470](bugs/bug-1470-approver-not-shown-an-unpaid-unlock.md) | the approver of `unlock --unpaid` was not shown what it gives away | mended |
 | [1471](bugs/bug-1471-console-hides-locks-and-ages.md) | the console showed a lock as a free delivery, and gave stale figures a false age | mended |
 | [1472](bugs/bug-1472-python-program-crashes-on-a-step.md) | the manual's Python program crashed for good at an open trade | mended |
 | [1473](bugs/bug-1473-a-proof-for-each-turn-of-statements.md) | the gateway writes a day's proof again in each turn | mended |
+| [1474](bugs/bug-1474-a-file-after-a-holiday-is-never-sent.md) | after a new holiday, a large file of like trades is never sent | **open** |
+| [1475](bugs/bug-1475-large-members-cannot-be-listed-from-afar.md) | large members and pledges can't be listed from afar | **open** |
+| [1476](bugs/bug-1476-one-position-stops-a-take-over-list.md) | one long name or large position stops a whole `take-over-list` | **open** |
+| [1477](bugs/bug-1477-an-authorisation-never-verifies-after-a-change.md) | no earlier authorisation verifies after a change of stakes or keys | **open** |
 | [1478](bugs/bug-1478-totals-leave-out-outside-payments.md) | a file's totals left out its outside payments | mended |
 | [1479](bugs/bug-1479-account-name-as-a-formula.md) | two commands wrote another member's account name as a formula | mended |
 | [1480](bugs/bug-1480-repayment-has-no-supply-row.md) | a repayment left the issuer's statement with the bonds outstanding | mended |
+| [1481](bugs/bug-1481-the-forecast-misses-payouts-and-claims.md) | the forecast misses unapproved payouts, and claims on a bond that is being repaid | **open** |
 | [1482](bugs/bug-1482-a-claims-debit-and-an-acceptances-quantity.md) | a claim between two clients has no debit, and an acceptance has only the rest | mended |
+| [1483](bugs/bug-1483-serve-failed-common-clients.md) | `serve` failed common clients | mended |
+| [1484](bugs/bug-1484-lesser-faults-of-the-console.md) | lesser faults of the console | **open** |
 | [1485](bugs/bug-1485-a-revoked-key-signs-a-restart.md) | a suspended operator's revoked key signed a restart that took over a healthy chain | **open** |
 | [1486](bugs/bug-1486-a-restore-stops-below-the-reported-height.md) | a restore lost receipts that the bucket was reported to have | mended |
 | [1487](bugs/bug-1487-a-restored-bucket-lacks-signatures.md) | a restored bucket lacked desks' signatures | mended |
@@ -1042,14 +1050,39 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1495](bugs/bug-1495-a-restart-past-a-change-of-operators.md) | a restart that gave up a change of operators spread to no peer, and spoiled the bucket | mended |
 | [1496](bugs/bug-1496-stopped-trades-settle-as-a-restart-begins.md) | after a restart, cancelled, held and frozen trades settle before anyone can act | **open** |
 | [1497](bugs/bug-1497-a-given-up-cursor-gets-progress.md) | `serve` told a caller with a given-up cursor that it had everything | mended |
+| [1498](bugs/bug-1498-a-liar-stalls-a-restart-and-signers-trust-the-drafter.md) | a liar can stall a restart, and signers take the drafter's word for the fork | **open** |
 | [1499](bugs/bug-1499-no-sound-checkpoint-after-a-restart.md) | after a restart the bucket could lack a sound checkpoint | mended |
 | [1500](bugs/bug-1500-page-tokens-told-of-accounts.md) | an issuer read each account's holding, by making up page tokens | mended |
 | [1501](bugs/bug-1501-a-star-fitted-every-alias.md) | with aliases, a user of the accounts `A*` read and moved every client's | mended |
 | [1502](bugs/bug-1502-holders-were-read-without-the-notice.md) | after an assignment in version 3, holders were read without the notice | mended |
-| [1503](bugs/bug-1503-a-repeat-with-another-key-first.md) | a repeat with its keys in another order lifted a later suspension | mended |
+| [1503](bugs/bug-1503-a-repeat-with-another-key-first.md) | a repeat with its keys in another order lifted a later suspension | **open** |
 | [1504](bugs/bug-1504-register-wipes-a-bonds-terms.md) | the step for a bond's unit wiped its minimum, multiple and maturity | mended |
+| [1505](bugs/bug-1505-void-approval-admits-a-build.md) | `build admit` takes an approval that is void | **open** |
+| [1506](bugs/bug-1506-urgent-fix-bars-the-first-build.md) | an urgent fix that is drafted offline bars the build that every relay has | **open** |
+| [1507](bugs/bug-1507-relays-without-the-ledger.md) | `set-relays` and a conviction take effect before their new relays have the ledger | **open** |
+| [1508](bugs/bug-1508-keep-waiting-drops-what-waits.md) | `replace-key --keep-waiting` drops a scheduled upgrade, and ends what awaits approval | **open** |
+| [1509](bugs/bug-1509-lost-disk-counts-as-new.md) | a lost disk approves any build, and can let a validator sign twice | **open** |
+| [1510](bugs/bug-1510-credential-on-an-open-port.md) | `serve`'s callers give its credential to whoever has its port | **open** |
+| [1511](bugs/bug-1511-refusal-shows-a-freeze.md) | any member can tell which of another's accounts are frozen | **open** |
 | [1512](bugs/bug-1512-build-commands-failed-with-after.md) | the `build` commands always failed with `--after` | mended |
+| [1513](bugs/bug-1513-staged-program-starts-the-ledger-node.md) | a ledger node never comes back if a new program is put in place before its validator restarts | **open** |
 | [1514](bugs/bug-1514-faults-in-the-specification.md) | the specification was wrong in two places, and unclear in five | mended |
+| [1515](bugs/bug-1515-a-power-cut-leaves-relays-on-standbys.md) | after a power cut, validators choose their standbys, and desks reach nobody | **open** |
+| [1516](bugs/bug-1516-a-slow-block-makes-twins-replace-each-other.md) | one slow block makes twins replace each other again and again | **open** |
+| [1517](bugs/bug-1517-the-chain-stalls-beside-a-ready-standby.md) | the chain stalls beside a ready standby | **open** |
+| [1518](bugs/bug-1518-a-false-replicated-costs-two-blocks.md) | a censor that says "replicated" costs a row two blocks | **open** |
+| [1519](bugs/bug-1519-a-start-starves-on-a-full-machine.md) | a start starves on a full machine, and a starved node gives up its checkpoint | **open** |
+| [1520](bugs/bug-1520-repair-has-no-bound-in-time.md) | repair has no bound in time, and a gap hides all below it | **open** |
+| [1521](bugs/bug-1521-a-rolled-back-relay-proposes-twice.md) | a relay that is rolled back in a stall proposes twice, though its peers remember | **open** |
+| [1522](bugs/bug-1522-one-parallel-iteration-is-late.md) | with no sequential iteration and one parallel one, transfers are late | **open** |
+| [1523](bugs/bug-1523-an-install-waits-for-ever-on-a-standby.md) | the manual's install waits for ever on a standby | **open** |
+| [1524](bugs/bug-1524-an-observer-grows-through-a-stall.md) | an observer grows through a stall, with each repeat | **open** |
+| [1525](bugs/bug-1525-slow-disks-are-called-wrong-clocks.md) | slow disks are reported as wrong clocks | **open** |
+| [1526](bugs/bug-1526-a-used-quota-is-missed.md) | a used-up quota of cores is missed where `cpuacct` is mounted apart | **open** |
+| [1527](bugs/bug-1527-the-audit-misses-a-relays-votes.md) | the audit misses the votes of a relay whose ledger node is behind | **open** |
+| [1528](bugs/bug-1528-a-black-start-with-a-night-takes-85-seconds.md) | a black start leaves 835,000 rows late, and the worst waits 85 s | **open** |
+| [1529](bugs/bug-1529-liars-packets-fill-crowded-machines.md) | with 490 relays and a fifth of stake misbehaving, 192,000 rows are late | **open** |
+| [1530](bugs/bug-1530-relays-return-slowly-in-an-upgrade.md) | in a rolling upgrade, relays take up to 55 s to return | **open** |
 | [1540](bugs/bug-1540-a-release-lifted-a-revocations-hold.md) | an earlier release lifted the hold of a later revocation | mended |
 | [1541](bugs/bug-1541-a-release-undid-a-settled-hold.md) | in a night, an earlier release undid a hold that had settled | mended |
 | [1542](bugs/bug-1542-steady-arrivals-let-a-release-lift-a-later-hold.md) | under steady arrivals a release lifts a later hold | mended |
@@ -1057,27 +1090,45 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1544](bugs/bug-1544-a-hold-is-dropped-if-its-first-read-fails.md) | the gateway drops a hold if its first read fails | mended |
 | [1545](bugs/bug-1545-holdings-are-stated-in-a-bonds-old-unit.md) | the gateway states holdings in a bond's old unit | mended |
 | [1546](bugs/bug-1546-a-killed-gateway-rejects-a-timely-link.md) | a killed gateway rejects a link that came in time | mended |
+| [1547](bugs/bug-1547-a-repeat-failed-like-a-refusal-without-the-agent.md) | with the agent down, a repeat failed like a refusal | mended |
 | [1548](bugs/bug-1548-open-links-slow-the-whole-gateway.md) | open linked trades slow the whole gateway | mended |
+| [1549](bugs/bug-1549-remarks-swallow-a-line-or-an-amount.md) | a column of remarks swallows a line, or most of an amount | mended |
 | [1550](bugs/bug-1550-an-allegement-gives-a-date-that-its-side-lacks.md) | an allegement gives a settlement date that its side lacks | mended |
 | [1551](bugs/bug-1551-a-check-passes-a-bucket-that-cannot-be-restored.md) | `bucket check` passed a bucket that could not be restored | mended |
 | [1552](bugs/bug-1552-restart-lost-forgets-an-earlier-restart.md) | after two restarts, `restart lost` vouched for heights that the first had undone | mended |
 | [1553](bugs/bug-1553-a-restart-bars-the-build-that-all-run.md) | a restart from a backup barred the build that every relay ran, and approved a withdrawn one again | mended |
 | [1554](bugs/bug-1554-old-halt-files-count-as-present.md) | `restart draft` counted the halt files of an earlier restart as survivors | mended |
+| [1555](bugs/bug-1555-no-restart-from-a-backup-before-the-last-restart.md) | no restart can use a backup that is older than both a handover and an earlier restart | **open** |
+| [1556](bugs/bug-1556-archives-lost-stop-random-refs-for-good.md) | after a restart for the loss of the archives, a member with random refs could never send again | **open** |
+| [1557](bugs/bug-1557-a-chain-without-a-block-cannot-be-restarted.md) | a migrated chain that stalls before its first block can't be restarted | **open** |
+| [1558](bugs/bug-1558-a-restart-from-a-ledger-that-offers-no-checkpoint.md) | a restart from a sound backup stalled, since that ledger offered no checkpoint | **open** |
 | [1559](bugs/bug-1559-genesis-gave-a-supervisor-an-account.md) | `genesis` founded a network that no relay could start, if a supervisor had an account | mended |
+| [1560](bugs/bug-1560-a-quiet-members-export-needs-an-archive.md) | a quiet member's `export --since` needs an archive | **open** |
+| [1561](bugs/bug-1561-a-linked-trade-within-one-position-needs-no-cover.md) | a linked trade whose leg stays within one position settles with no cover | **open** |
+| [1562](bugs/bug-1562-a-standbys-final-height-falls.md) | a standby's `tidewater_final_height` falls on an old or empty disk | **open** |
 | [1563](bugs/bug-1563-restart-lost-vouches-below-an-untraced-list.md) | after an untraced restart, `restart lost` said that an undone transfer stands | mended |
 | [1564](bugs/bug-1564-no-restart-while-an-operator-replaces-its-key.md) | no restart could be signed while an operator's `replace-key` was half done | mended |
 | [1565](bugs/bug-1565-a-backup-bars-a-reinstated-operator.md) | a backup's old suspension barred the only operator from signing a restart | mended |
 | [1566](bugs/bug-1566-a-restart-drops-a-waiting-set-operators.md) | a restart from a backup dropped a waiting `set-operators`, whose receipt stood | mended |
 | [1567](bugs/bug-1567-a-halted-validator-refuses-a-carried-restart.md) | a node or a desk that knew only part of the carried handovers refused the restart | mended |
+| [1568](bugs/bug-1568-a-receiver-cannot-renew-an-unproven-receipt.md) | after an untraced restart, receipts that were fetched afresh were unproven too | **open** |
 | [1569](bugs/bug-1569-a-limited-approver-could-not-approve-a-joint-trade.md) | a user with only some accounts could not approve a jointly signed trade | mended |
 | [1570](bugs/bug-1570-one-relays-clock-made-every-read-stale.md) | one relay's clock made every read of the Go client fail | mended |
 | [1571](bugs/bug-1571-a-release-lifted-a-failed-links-hold.md) | an earlier release lifted the hold of a failed link | mended |
 | [1572](bugs/bug-1572-void-takes-a-respelt-ref.md) | `void` and `status` took a ref's other Unicode form | mended |
 | [1573](bugs/bug-1573-verify-passes-wrong-rows.md) | `verify` passed statements with rows that are known to be wrong | mended |
 | [1574](bugs/bug-1574-repeat-fails-as-refused.md) | a repeat failed as if refused, when its receipts' file could not be opened | mended |
+| [1575](bugs/bug-1575-old-cursor-gets-half-a-repayment.md) | from a cursor of release 0.3, an export can give half of a repayment's supply | **open** |
 | [1576](bugs/bug-1576-the-audit-passed-a-refused-hold.md) | the audit of feeds passed a hold that was refused for lack of room | mended |
+| [1577](bugs/bug-1577-a-log-restored-in-place-paid-twice.md) | a log that was restored in place paid twice | mended |
+| [1578](bugs/bug-1578-a-backup-from-before-the-upgrade-paid-twice.md) | a backup from before the upgrade paid twice | mended |
+| [1579](bugs/bug-1579-the-first-orders-rejection-returned-paid-bonds.md) | the first order's rejection returned bonds that the second paid for | mended |
+| [1580](bugs/bug-1580-a-draft-of-an-unpaid-unlock-crossed-no-release.md) | a draft of an unpaid unlock crossed no release | mended |
 | [1610](bugs/bug-1610-a-transfer-did-not-wait-for-a-held-lock.md) | in a backlog, a transfer was refused for lack of the bonds that a held lock was to deliver | mended |
 | [1650](bugs/bug-1650-a-restored-archive-has-part-of-a-volume.md) | a restored archive could not serve the blocks of its last volume | mended |
+| [1710](bugs/bug-1710-a-late-copys-rejection-returned-paid-bonds.md) | a late copy's rejection returned paid bonds | mended |
+| [1711](bugs/bug-1711-a-snapshot-and-a-restart-pay-twice.md) | an agent that is restored from its volume's snapshot can pay twice | **open** |
+| [1712](bugs/bug-1712-a-forgotten-second-order.md) | with the log and the folders both lost, the first order's rejection counts | **open** |
 
 | What no design can mend | |
 |---|---|
