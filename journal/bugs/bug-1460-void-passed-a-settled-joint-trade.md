@@ -12,7 +12,7 @@
 
 **A first fix was in part.** It stopped after 65,536 outcomes and 5 s more, or at pruned blocks, and then succeeded with a note. So the answer depended on the machine's speed: it was right behind 2 million outcomes, and wrong behind 3.6 million. It also failed the `void` of an own ref for a trade that was cosigned under another.
 
-**Cost.** Without `--own-refs`, a `void` needs the member's whole history, so an archive once relays have pruned it, and about a second for each 400,000 outcomes on loopback. A very large member must give the flag.
+**Cost.** Without `--own-refs`, a `void` needs the member's whole history, so an archive once relays have pruned it. Behind 3.6 million outcomes it took 17 s, on loopback and busy cores. A very large member must give the flag.
 
 **What is left.** The trade may still be on its way when the other signer voids. And the clients' `Void` and `void` speak only of the member's own refs: a search in each call would read the whole history for each line of a file. These ways to the root were thought through, and none was built:
 

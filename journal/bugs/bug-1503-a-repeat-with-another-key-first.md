@@ -12,7 +12,7 @@
 
 An operator that cosigns a draft uses a ref of its own choice, so nothing is found under the operation's. So its history is searched too, for up to 3 s, whenever it sends, drafts or cosigns an operation.
 
-**What is left.** That search gives up at pruned blocks, or after about a million outcomes, and the operation then goes ahead. To fail instead would have an urgent suspension wait for an archive. A cosigner can avoid it by giving the operation's ref as its own. A machine that is offline checks nothing.
+**What is left.** That search gives up at pruned blocks, or after some hundreds of thousands of outcomes, and the operation then goes ahead. To fail instead would have an urgent suspension wait for an archive. A cosigner can avoid it by giving the operation's ref as its own. A machine that is offline checks nothing.
 
 To sort the keys would not do: a repeat by other operators, or of a command from release 0.3, would still be new.
 
