@@ -187,6 +187,9 @@ func (n *network) SubmitForFirst(_ context.Context, in *instruction.Instruction,
 		return errNoArchive
 	}
 	in.Checked, in.Signatures = client.MadeUpAt(in.Ref), []instruction.Signature{{Member: in.Sender(), KeyVersion: n.keyVersion}}
+	if in.Kind == instruction.Release { // The client dates each signature, which is after the blocks that it has seen.
+		in.Signatures[0].SignedAt = n.now.UnixMilli() + 1
+	}
 	if terms := string(in.AppendTerms(nil)); !slices.Contains(n.terms[in.Ref], terms) {
 		n.terms[in.Ref] = append(n.terms[in.Ref], terms)
 	}
