@@ -1124,6 +1124,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1578](bugs/bug-1578-a-backup-from-before-the-upgrade-paid-twice.md) | a backup from before the upgrade paid twice | mended |
 | [1579](bugs/bug-1579-the-first-orders-rejection-returned-paid-bonds.md) | the first order's rejection returned bonds that the second paid for | mended |
 | [1580](bugs/bug-1580-a-draft-of-an-unpaid-unlock-crossed-no-release.md) | a draft of an unpaid unlock crossed no release | mended |
+| [1588](bugs/bug-1588-void-needs-the-whole-history.md) | `void` needs the member's whole history | **open** |
 | [1610](bugs/bug-1610-a-transfer-did-not-wait-for-a-held-lock.md) | in a backlog, a transfer was refused for lack of the bonds that a held lock was to deliver | mended |
 | [1650](bugs/bug-1650-a-restored-archive-has-part-of-a-volume.md) | a restored archive could not serve the blocks of its last volume | mended |
 | [1710](bugs/bug-1710-a-late-copys-rejection-returned-paid-bonds.md) | a late copy's rejection returned paid bonds | mended |

@@ -90,6 +90,13 @@ func openPruningDesk(t *testing.T, commands ...string) func(line, printed, failu
 }
 
 func TestVoidNeedsNoArchive(t *testing.T) {
+	if openbug.Fails(t, 1588, "own-refs") {
+		return
+	}
+	openPruningDesk(t)("void --key 2.key --ref T-2", "outcome cancelled", "")
+}
+
+func TestAVoidOfOwnRefsNeedsNoArchive(t *testing.T) {
 	openPruningDesk(t)("void --key 2.key --ref T-2 --own-refs", "outcome cancelled", "")
 }
 
