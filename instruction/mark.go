@@ -24,6 +24,12 @@ func MarkedRef(checked uint64, name string) string {
 	return MadeUpPrefix(checked) + markSign + base64.RawURLEncoding.EncodeToString(sum[:])[:markedDigits]
 }
 
+// WithMarkOf returns a ref that has the mark of a marked one, and is as new as one that has just been made up.
+func WithMarkOf(marked, madeUp string) string {
+	prefix, _, _ := strings.Cut(madeUp, ".")
+	return prefix + markSign + MarkIn(marked) + madeUp[len(madeUp)-(markedDigits-MarkSize):]
+}
+
 // MarkIn returns the mark in a ref, or "" if it has none.
 func MarkIn(ref string) string {
 	start := len(ref) - markedDigits

@@ -64,7 +64,7 @@ under the same refs. Only receipts show what was stopped, so give all that you h
 				}
 				r.report.noteRestarts(c.Restarts())
 				last := r.report.Restarts[len(r.report.Restarts)-1]
-				if err := r.report.writeRenewal(ctx, c, cmp.Or(renewalPath, fmt.Sprintf("renew-%d-%.8s.csv", signer.Member, last.ID.String()))); err != nil {
+				if err := r.report.writeRenewal(ctx, c, signer, cmp.Or(renewalPath, fmt.Sprintf("renew-%d-%.8s.csv", signer.Member, last.ID.String()))); err != nil {
 					return err
 				}
 				if d.json {
@@ -111,16 +111,18 @@ func (r *lossReport) noteRestarts(all []receipt.Restart) {
 	}
 }
 
-func (r *lossReport) writeRenewal(ctx context.Context, c *client.Client, path string) (err error) {
+func (r *lossReport) writeRenewal(ctx context.Context, c *client.Client, signer instruction.Signer, path string) error {
 	lines := r.Renewal.Lines
 	if len(lines) == 0 {
 		return nil
 	}
 	for i := range lines {
 		if lines[i].Ref == "" {
-			if lines[i].Ref, err = c.NewRef(ctx); err != nil {
+			ref, err := c.NewRef(ctx)
+			if err != nil {
 				return err
 			}
+			lines[i].Name(signer.OwnRef(ref))
 		}
 	}
 	var text bytes.Buffer

@@ -40,7 +40,8 @@ A DELIVER_FREE or RECEIVE_FREE that is paid outside the ledger has
   agent,outside_currency,outside_amount,deliver_hash,return_hash
 An UNLOCK has a secret, or else unpaid as true, which delivers the bonds whether or not they are paid for.
 An amount is in its currency's decimals, such as 497.50. Refs must be of a kind that a spreadsheet
-leaves alone, such as T-1001, unless --exact-refs is given.
+leaves alone, such as T-1001, unless --exact-refs is given. Spaces around a field are dropped. To keep those
+of a ref or a target, set quoted_refs to true on that line, and put both in quotation marks, with Go's escapes.
 
 Lines settle independently and in any order, unless --in-order is given. That goes on after a line
 that is refused, and stops at one that is undecided.

@@ -12,6 +12,10 @@ To hold that line back unsent would have been simpler, but wrong: the kept chain
 
 The report names what no line can do: a part that had settled before its trade was cancelled, and a held trade that the kept chain lacks, which must be sent with `hold`.
 
+**Open.** A desk that keeps no receipts, as behind `serve`, still pays twice if it sends everything again. The refusal is then on no chain and in no record that we can read, so the old line looks like a payment that was lost. The manual has such a desk void those refs from its own books. A fix would have `serve` keep its refusals on disk, which we have not tried. `TestADeskThatKeepsNoReceiptsPaysNothingTwiceIfItSendsAllAgain` is expected to fail.
+
+Bugs 1581 to 1585 were in the first renewal.
+
 **Cost.** On a network that has been restarted, `submit` reads its `--receipts` once before it sends.
 
 **Tests.** `TestADeskThatRenewsAndSendsAllAgainEndsWithTheBooksThatItWouldHaveHad`, `TestAReleaseThatIsSentAgainLiftsNoLaterHold`, `TestADeskIsToldOfACancelledTradeThatHasSettledSince`, and `TestAfterARestartWhatWasRefusedOrCancelledStaysSo` on real processes.

@@ -5,6 +5,7 @@
 package bulk
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -106,11 +107,16 @@ func checkNames(fields map[string]string) error {
 
 var columns = append(slices.Clip(drafts.Names), drafts.SettlementDate, drafts.RecordDate, drafts.ClosingDate)
 
+// quotedRefs is a column that only files have. On a line where it is true, ref and target are in quotation marks and may have
+// escapes. That is the only way for a file to name a ref with a space at either end.
+const quotedRefs = "quoted_refs"
+
 func format() csvfile.Format {
 	f := csvfile.Format{NoOthers: true, NoShortLines: true, NoOpenEnd: true}
 	for _, column := range columns {
 		f.Columns = append(f.Columns, column+"?")
 	}
+	f.Columns = append(f.Columns, quotedRefs+"?")
 	return f
 }
 
@@ -165,7 +171,7 @@ func IsEmptyIfFalse(column, kindsName string) bool {
 	return slices.Contains(truthColumns, column) && !countsIfFalse(column, kindsName)
 }
 
-var truthColumns = []string{"wait", "hold", "partial", "unsolicited", "no_claims", "link_colleague", "closing_leg", "unpaid"}
+var truthColumns = []string{"wait", "hold", "partial", "unsolicited", "no_claims", "link_colleague", "closing_leg", "unpaid", quotedRefs}
 
 // countsIfFalse reports whether false in a column says something else than an empty field does. Dates imply waiting, and a
 // MODIFY leaves alone what it doesn't mention.
@@ -193,10 +199,30 @@ func (r *reading) add(number int, fields map[string]string) error {
 	if ref := fields["ref"]; rounded.MatchString(ref) {
 		return fmt.Errorf("ref: %q is a number that a spreadsheet has rounded; import the column as text", ref)
 	}
+	if err := unquoteRefs(fields); err != nil {
+		return err
+	}
 	if err := drafts.ToMinorUnits(fields, fields["currency"]); err != nil {
 		return err
 	}
 	return r.addExact(number, fields)
+}
+
+func unquoteRefs(fields map[string]string) error {
+	if fields[quotedRefs] == "" {
+		return nil
+	}
+	delete(fields, quotedRefs)
+	for _, column := range []string{"ref", "target"} {
+		ref, err := strconv.Unquote(cmp.Or(fields[column], `""`))
+		if err != nil {
+			return fmt.Errorf("%s: %q is not in quotation marks, though %s is true", column, fields[column], quotedRefs)
+		}
+		if fields[column] = ref; ref == "" {
+			delete(fields, column)
+		}
+	}
+	return nil
 }
 
 func (r *reading) addExact(number int, fields map[string]string) error {

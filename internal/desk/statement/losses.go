@@ -40,7 +40,13 @@ type Loss struct {
 	// A step can be repeated, as when a trade settles in equal parts. So one from before the restart stands for this record only
 	// if it has at least this height and this number.
 	leastHeight, leastNumber uint64
+	era                      int
+	// position and units are what a row has moved, in or out.
+	position position
+	units    uint64
 }
+
+type position struct{ account, asset string }
 
 // Losses compares a desk's own receipts and exports with its proven history after a restart. Heights don't matter: what both
 // chains settled is not lost, and nor is what has been sent again since.
@@ -117,7 +123,8 @@ func (l *Losses) Common() uint64 {
 func (l *Losses) AddKept(claim receipt.Claim) { l.oldest = min(l.oldest, claim.Time) }
 
 func (l *Losses) add(record string, of fact, time uint64, loss *Loss) {
-	if byFact := l.byFact[l.eraAt(time)]; !l.seen[record] {
+	loss.era = l.eraAt(time)
+	if byFact := l.byFact[loss.era]; !l.seen[record] {
 		l.seen[record], l.all, byFact[of] = true, append(l.all, loss), append(byFact[of], loss)
 	}
 }
@@ -194,10 +201,11 @@ func (l *Losses) addRow(row *csvfile.Row) {
 		return
 	}
 	asset, quantity := row.Text("asset"), row.Text("quantity")
-	if units, err := instruction.ParseAmount(asset, strings.TrimPrefix(quantity, "-")); err != nil || !strings.HasSuffix(quantity, instruction.FormatAmount(asset, units)) {
+	units, err := instruction.ParseAmount(asset, strings.TrimPrefix(quantity, "-"))
+	if err != nil || !strings.HasSuffix(quantity, instruction.FormatAmount(asset, units)) {
 		row.Fail("quantity", "is not as export wrote it")
 	}
-	m := Movement{Kind: row.Text("kind"), Height: row.Uint("height")}
+	m := Movement{Kind: row.Text("kind"), Height: row.Uint("height"), Account: row.Text("account"), Asset: asset, Quantity: int64(units)}
 	var badDate error
 	m.Date, badDate = instruction.ParseDate(row.Text("date"))
 	if badDate != nil {
@@ -223,6 +231,7 @@ func (l *Losses) addMovement(m *Movement, of fact) error {
 	for i, restart := range l.restarts {
 		if m.Height > l.sureOf(restart) && (i == len(l.restarts)-1 || m.Date <= l.verifier.Genesis().Calendar().DateAt(int64(restart.Time))) {
 			loss := &Loss{Sender: of.sender, Ref: of.ref, Kind: m.Kind, Height: m.Height, Date: m.Date, Was: of.what, leastNumber: l.firstRow}
+			loss.position, loss.units = position{m.Account, m.Asset}, uint64(max(m.Quantity, -m.Quantity))
 			l.add(fmt.Sprint(m.ID, m.Height, of), of, milliseconds(m.Time), loss)
 			l.common = min(l.common, l.sureOf(restart))
 		}
@@ -256,22 +265,17 @@ func (l *Losses) Find(ctx context.Context, c *client.Client, signer instruction.
 	found = Findings{Lost: []*Loss{}, Common: l.Common()}
 	found.Since = l.verifier.Genesis().Calendar().DateAt(int64(timeUpTo(ctx, c, found.Common)))
 	var open client.OpenTrades // It is read first, so that the history has any trade that it lacks.
-	if len(newRenewer(l.member, l.all).stopped()) > 0 {
+	if slices.ContainsFunc(l.all, func(loss *Loss) bool { return loss.IsStop }) {
 		if open, err = c.OpenTrades(ctx, signer, nil); err != nil {
 			return found, err
 		}
 	}
-	now := l.refsOfRecords()
+	kept := &keptChain{last: l.refsOfRecords(), requests: map[refName][]*receipt.Claim{}}
 	readFrom, err := l.read(ctx, c, signer, func(page *receipt.FeedPage) error {
 		for _, o := range page.Outcomes {
 			found.Since = min(found.Since, o.BusinessDate())
 			l.bearOutAll(o)
-			in := &o.Instruction
-			for _, name := range []refName{nameOf(in), {in.Sender(), Harmless(in.Ref)}, {l.member, in.RefOf(l.member)}} {
-				if _, isWanted := now[name]; isWanted && o.Outcome != instruction.RefUsed {
-					now[name] = &receipt.Claim{Instruction: *in, Outcome: o.Outcome, Progress: o.Progress}
-				}
-			}
+			kept.add(o, l.member)
 		}
 		return nil
 	})
@@ -285,10 +289,10 @@ func (l *Losses) Find(ctx context.Context, c *client.Client, signer instruction.
 		found.Unjudged = append(found.Unjudged, loss)
 		return true
 	})
-	found.Renewal = newRenewer(l.member, l.all).renew(open.Trades, now)
+	found.Renewal = newRenewer(l.member, l.all).renew(open.Trades, kept)
 	for _, loss := range l.all {
 		found.Since = min(found.Since, loss.Date)
-		if last := now[refName{loss.Sender, loss.Ref}]; last != nil && last.Instruction.Kind == instruction.Void {
+		if last := kept.last[refName{loss.Sender, loss.Ref}]; last != nil && last.Instruction.Kind == instruction.Void {
 			loss.Now, loss.isKept = "void", loss.isKept || loss.IsStop && loss.claim.Outcome.Refused() && loss.claim.Progress.Total == instruction.Movement{}
 		} else if last != nil {
 			loss.Now = last.Outcome.String()

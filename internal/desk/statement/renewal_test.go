@@ -14,7 +14,9 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/desk/bulk"
 	"github.com/tidewater-clearing/tidewater/internal/desk/drafts"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api/apitest"
+	"github.com/tidewater-clearing/tidewater/internal/testkit"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
@@ -92,40 +94,151 @@ func forkAfter(t *testing.T, orders []instruction.Instruction, common int) (lost
 	return lost, kept, losses
 }
 
+// renewFrom has the desk give its export and the receipts that it has, and submit the renewal.
+func (p *past) renewFrom(lost *past, after time.Duration, hasReceipt func(receipt.Claim) bool) Renewal {
+	losses := p.losses(lost.exportText())
+	for _, claim := range lost.claims(losses.restarts[0].Base + 1) {
+		if hasReceipt(claim) {
+			must.Do(losses.AddReceipt(claim, losses.restarts[0]))
+		}
+	}
+	renewal := must.Get(losses.Find(p.past(), p.client, p.signer(1))).Renewal
+	for i := range renewal.Lines {
+		if line := &renewal.Lines[i]; line.Ref == "" {
+			line.Name(must.Get(p.client.NewRef(p.past())))
+		}
+	}
+	var file bytes.Buffer
+	must.Do(renewal.WriteCSV(&file))
+	for _, line := range must.Get(bulk.Read(&file, []instruction.Signer{p.signer(1)}, drafts.Calendars{})) {
+		p.sendInOrder(after, line.Instruction)
+	}
+	return renewal
+}
+
+// saleAskedInVain is a matched sale that settles though the seller has asked to cancel it.
+func saleAskedInVain(due time.Time) []instruction.Instruction {
+	sale := delivery("SALE", emptyAccount, payeesAccount, 300)
+	sale.Kind, sale.Schedule = instruction.DeliverFree, instruction.Schedule{Due: due.UnixMilli(), Wait: true}
+	purchase := sale
+	purchase.Kind = instruction.ReceiveFree
+	return []instruction.Instruction{sale, purchase, {Kind: instruction.Cancel, Ref: "ASK", By: 1, Target: "SALE"}, delivery("FUND", payersAccount, emptyAccount, 300)}
+}
+
+// A habit is a way in which a desk differs from the plainest.
+type habit struct {
+	// padsRefs and marksRequests are as behind a gateway. asksInVain adds saleAskedInVain, with no receipts of its end.
+	padsRefs, marksRequests, asksInVain bool
+	// renewsTwice releases every trade once all is sent again, and then renews from the same records.
+	renewsTwice   bool
+	hasNoReceipts bool
+}
+
+func (h habit) spell(orders []instruction.Instruction) {
+	for i := range orders {
+		in := &orders[i]
+		if h.padsRefs {
+			if in.Ref += " "; in.Target != "" {
+				in.Target += " "
+			}
+		}
+		if h.marksRequests && (in.Kind == instruction.Hold || in.Kind == instruction.Release) {
+			in.Ref = instruction.MarkedRef(0, in.Ref)
+		}
+	}
+}
+
+func (h habit) hasReceipt(c receipt.Claim) bool {
+	return !h.hasNoReceipts && !(c.Outcome.Ended() && (c.Instruction.Ref == "SALE" || c.Instruction.Ref == "ASK"))
+}
+
+func (h habit) expectSameBooks(t *testing.T, seed uint64) {
+	draw, today := rand.New(rand.NewPCG(seed, 1488)), time.Now().UTC().Truncate(day)
+	orders := drawOrders(draw, today.Add(-29*day))
+	common := draw.IntN(len(orders))
+	if h.spell(orders); h.asksInVain {
+		orders = append(orders, saleAskedInVain(today.Add(-30*day))...)
+	}
+	lost, kept, _ := forkAfter(t, orders, common)
+	renewal := kept.renewFrom(lost, 4*time.Hour, h.hasReceipt)
+	cover := delivery("COVER", payersAccount, emptyAccount, 256)
+	kept.sendInOrder(4*time.Hour, cover)
+	after := 4 * time.Hour
+	if h.marksRequests { // The trades are due, so even a moment's release settles one.
+		after = 28 * time.Hour
+	}
+	for _, in := range orders[common:] {
+		isTold := func(advice string) bool { return slices.Contains(renewal.Cautions, Caution{1, in.Ref, advice}) }
+		in.Schedule.Hold = isTold(adviceHeld) || isTold(adviceAsked)
+		if instruction.MarkIn(in.Ref) != "" {
+			in.Ref = instruction.WithMarkOf(in.Ref, must.Get(kept.client.NewRef(kept.past())))
+		}
+		if kept.sendInOrder(after, in); isTold(adviceReleased) {
+			kept.renewFrom(lost, after, h.hasReceipt)
+		}
+	}
+	later := []instruction.Instruction{}
+	for _, in := range orders {
+		if h.renewsTwice && in.Schedule.Wait {
+			later = append(later, instruction.Instruction{Kind: instruction.Release, Ref: "LATER-" + in.Ref, By: 1, Target: in.Ref})
+		}
+	}
+	if kept.sendInOrder(after+time.Hour, later...); h.renewsTwice {
+		renewal = kept.renewFrom(lost, after+time.Hour, h.hasReceipt)
+	}
+	lost.sendInOrder(4*time.Hour, append(later, cover)...)
+	lost.stepAt(2*day, 8)
+	kept.stepAt(2*day, 8)
+	for member := range uint64(3) {
+		if wrong := differences(kept.booksOf(member), lost.booksOf(member)); len(wrong) > 0 {
+			t.Errorf("after %+v, member %d's books differ: %v", renewal, member, wrong)
+		}
+	}
+}
+
 func TestADeskThatRenewsAndSendsAllAgainEndsWithTheBooksThatItWouldHaveHad(t *testing.T) {
-	for _, seed := range []uint64{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 175, 185, 299} { // In the last three, a hold is released again.
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			t.Parallel()
-			draw := rand.New(rand.NewPCG(seed, 1488))
-			orders := drawOrders(draw, time.Now().UTC().Truncate(day).Add(-29*day))
-			common := draw.IntN(len(orders))
-			lost, kept, losses := forkAfter(t, orders, common)
-			found := must.Get(losses.Find(kept.past(), kept.client, kept.signer(1)))
-			for i := range found.Renewal.Lines {
-				if line := &found.Renewal.Lines[i]; line.Ref == "" {
-					line.Ref = fmt.Sprint("NEW-", i)
-				}
+	testkit.Slow(t)
+	for name, h := range map[string]habit{
+		"plain": {}, "padded refs": {padsRefs: true}, "marked requests": {marksRequests: true},
+		"a vain request": {asksInVain: true}, "a second renewal": {renewsTwice: true},
+	} {
+		seeds := []uint64{175, 185, 299, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11} // In the first three, a hold is released again.
+		if h != (habit{}) {
+			seeds = seeds[:6]
+		}
+		for _, seed := range seeds {
+			t.Run(fmt.Sprint(name, ", seed ", seed), func(t *testing.T) {
+				t.Parallel()
+				h.expectSameBooks(t, seed)
+			})
+		}
+	}
+}
+
+func TestADeskThatKeepsNoReceiptsPaysNothingTwiceIfItSendsAllAgain(t *testing.T) {
+	if openbug.Fails(t, 1488, "books differ") {
+		return
+	}
+	habit{hasNoReceipts: true}.expectSameBooks(t, 0)
+}
+
+func TestARequestToCancelWhoseEndIsUnknownVoidsNothing(t *testing.T) {
+	lost, kept, _ := forkAfter(t, saleAskedInVain(time.Now().UTC().Truncate(day))[:3], 0)
+	if r := kept.renewFrom(lost, 4*time.Hour, habit{}.hasReceipt); len(r.Lines) > 0 || !slices.Equal(r.Cautions, []Caution{{1, "SALE", adviceAsked}}) {
+		t.Errorf("the renewal is %+v", r)
+	}
+}
+
+func TestACosignerIsToldOfAStoppedTradeThatTheKeptChainLacks(t *testing.T) {
+	trade := instruction.Instruction{Kind: instruction.DVP, Ref: "T", From: payeesAccount, To: payersAccount, ISIN: apitest.Bond, Quantity: 1, Currency: "EUR", Amount: 1}
+	for _, kind := range []instruction.Kind{instruction.Hold, instruction.Cancel} {
+		request := instruction.Instruction{Kind: kind, Ref: "R", By: 1, Target: "T", TargetSender: new(uint64(2))}
+		records := []*Loss{{claim: &receipt.Claim{Instruction: trade, Outcome: instruction.AwaitingCash, Time: 1}}, {claim: &receipt.Claim{Instruction: request, Outcome: instruction.Settled, Time: 2}}}
+		for first := range records {
+			if r := newRenewer(1, records[first:]).renew(nil, &keptChain{}); len(r.Lines) > 0 || !slices.Equal(r.Cautions, []Caution{{2, "T", adviceNoRef}}) {
+				t.Errorf("after a %v the renewal is %+v", kind, r)
 			}
-			var file bytes.Buffer
-			must.Do(found.Renewal.WriteCSV(&file))
-			for _, line := range must.Get(bulk.Read(&file, []instruction.Signer{kept.signer(1)}, drafts.Calendars{})) {
-				kept.sendInOrder(4*time.Hour, line.Instruction)
-			}
-			again := slices.Clone(orders[common:])
-			for i := range again {
-				again[i].Schedule.Hold = again[i].Kind == instruction.FOP && slices.Contains(found.Renewal.Cautions, Caution{1, again[i].Ref, adviceHeld})
-			}
-			cover := delivery("COVER", payersAccount, emptyAccount, 256)
-			lost.sendInOrder(4*time.Hour, cover)
-			kept.sendInOrder(4*time.Hour, append([]instruction.Instruction{cover}, again...)...)
-			lost.stepAt(2*day, 8)
-			kept.stepAt(2*day, 8)
-			for member := range uint64(3) {
-				if wrong := differences(kept.booksOf(member), lost.booksOf(member)); len(wrong) > 0 {
-					t.Errorf("after %+v, member %d's books differ: %v", found.Renewal, member, wrong)
-				}
-			}
-		})
+		}
 	}
 }
 

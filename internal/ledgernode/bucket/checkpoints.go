@@ -134,9 +134,10 @@ func (k *Keeper) finishCheckpoint(c *unfinishedCheckpoint) (worked bool, _ error
 
 func (k *Keeper) checkpointPeriod() uint64 { return max(k.limits.Heights/checkpointsPerVolume, 1) }
 
+// isSound is false of a checkpoint that the store fails to give. It is true of one that this node is too far behind to check.
 func (b *Bucket) isSound(manifest uint64) bool {
 	_, _, err := b.readManifest(manifest)
-	return !errors.Is(err, vault.ErrDamaged)
+	return err == nil || errors.Is(err, chain.ErrUnknownElectorate)
 }
 
 // ignoreRewritten passes over an object that reads back otherwise, since another archive may have put it just then. Nothing

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/storage/objects"
 	"github.com/tidewater-clearing/tidewater/internal/testkit"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 // A timedArchive does its duties by a clock that the test moves. Unlike settle, it lists the bucket only when that is due.
@@ -162,6 +164,46 @@ func TestAfterARestartTheBucketSoonHasACheckpointOfTheKeptChain(t *testing.T) {
 		if manifest, err := a.keeper.FetchCheckpoint(w.newArchive(nil).store); err != nil || manifest.Height+2*a.keeper.checkpointPeriod() < a.Final().Height {
 			t.Fatalf("at height %d the bucket has the checkpoints %v: %v", a.Final().Height, must.Get(a.keeper.manifests()), err)
 		}
+	}
+}
+
+func TestACheckpointThatTheStoreFailsToGiveIsNotReliedOn(t *testing.T) {
+	t.Parallel()
+	w := newRestartable(t, 256)
+	a := w.newArchive(w.bucket)
+	w.grow(10, a)
+	w.fork(60, a)
+	w.restart(10)
+	a.losePower()
+	a.link.intercept(func(_ context.Context, method, name string) error {
+		if method == "get" && strings.Contains(name, "/"+manifestFolder+"/") {
+			return errDown
+		}
+		return nil
+	})
+	w.grow(8, a)
+	_ = a.keeper.Settle() // It may report what it can't read.
+	a.link.intercept(nil)
+	a.settle()
+	if manifest, err := a.keeper.FetchCheckpoint(w.newArchive(nil).store); err != nil || manifest == nil {
+		t.Fatalf("the bucket has the checkpoints %v: %v", must.Get(a.keeper.manifests()), err)
+	}
+}
+
+func TestTheBucketGoesOnAfterARestartThoughSomeSignaturesAreLostForGood(t *testing.T) {
+	if openbug.Fails(t, 1587, "its volumes reach only height 0") {
+		return
+	}
+	w := newRestartable(t, 16)
+	a := w.newArchive(w.bucket)
+	w.grow(10)
+	a.catchUpUnsigned()
+	w.fork(4)
+	w.restart(10)
+	a.losePower()
+	w.grow(40, a)
+	if a.settle(); a.keeper.extent.Load().height < 32 {
+		t.Errorf("at height %d, its volumes reach only height %d", a.Final().Height, a.keeper.extent.Load().height)
 	}
 }
 
