@@ -1040,7 +1040,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1485](bugs/bug-1485-a-revoked-key-signs-a-restart.md) | a suspended operator's revoked key signed a restart that took over a healthy chain | **open** |
 | [1486](bugs/bug-1486-a-restore-stops-below-the-reported-height.md) | a restore lost receipts that the bucket was reported to have | mended |
 | [1487](bugs/bug-1487-a-restored-bucket-lacks-signatures.md) | a restored bucket lacked desks' signatures | mended |
-| [1488](bugs/bug-1488-a-file-sent-again-pays-twice.md) | sending files again after a restart paid twice | mended |
+| [1488](bugs/bug-1488-a-file-sent-again-pays-twice.md) | sending files again after a restart paid twice | **open** |
 | [1489](bugs/bug-1489-restart-lost-says-0-lost.md) | `restart lost` said "0 lost" of an undone cancellation, and of an undone part | mended |
 | [1490](bugs/bug-1490-the-console-verifies-a-given-up-receipt.md) | the console called a given-up receipt verified when its node didn't answer | mended |
 | [1491](bugs/bug-1491-an-undone-receipt-below-the-list.md) | `verify` passed an undone receipt from below the heights that a restart lists | **open** |
@@ -1124,6 +1124,13 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1578](bugs/bug-1578-a-backup-from-before-the-upgrade-paid-twice.md) | a backup from before the upgrade paid twice | mended |
 | [1579](bugs/bug-1579-the-first-orders-rejection-returned-paid-bonds.md) | the first order's rejection returned bonds that the second paid for | mended |
 | [1580](bugs/bug-1580-a-draft-of-an-unpaid-unlock-crossed-no-release.md) | a draft of an unpaid unlock crossed no release | mended |
+| [1581](bugs/bug-1581-a-renewal-voids-a-settled-trade.md) | the renewal voided a trade that had settled | mended |
+| [1582](bugs/bug-1582-a-renewal-voids-another-ref.md) | the renewal voided another ref, if a ref ended in a space | mended |
+| [1583](bugs/bug-1583-a-gateways-release-lifts-the-later-hold.md) | a gateway's release, sent again after a restart, lifted the later hold | mended |
+| [1584](bugs/bug-1584-a-renewal-holds-a-released-trade.md) | a later renewal held a trade that had since been released | mended |
+| [1585](bugs/bug-1585-a-cosigners-hold-gets-no-caution.md) | a cosigner's hold got no caution, if the kept chain lacked the trade | mended |
+| [1586](bugs/bug-1586-a-store-error-passes-for-a-sound-checkpoint.md) | a store's error made a given-up checkpoint count as sound | mended |
+| [1587](bugs/bug-1587-lost-signatures-keep-archives-repairing.md) | archives stay `repairing` for good if every copy of a block's signatures is lost | **open** |
 | [1588](bugs/bug-1588-void-needs-the-whole-history.md) | `void` needs the member's whole history | **open** |
 | [1610](bugs/bug-1610-a-transfer-did-not-wait-for-a-held-lock.md) | in a backlog, a transfer was refused for lack of the bonds that a held lock was to deliver | mended |
 | [1650](bugs/bug-1650-a-restored-archive-has-part-of-a-volume.md) | a restored archive could not serve the blocks of its last volume | mended |
