@@ -167,9 +167,16 @@ func paymentIn(name string) string {
 	return ""
 }
 
-// names reports whether it gives an order's own id.
+// names reports whether it gives an order's own id. A transaction that names its message doesn't belong to another.
 func (s status) names(order string) bool {
-	return slices.Contains([]string{plainName(s.Instruction), plainName(s.ItsMessage), plainName(s.Message)}, order)
+	return slices.Contains([]string{plainName(s.Instruction), cmp.Or(plainName(s.ItsMessage), plainName(s.Message))}, order)
+}
+
+// namesAnother reports whether it, or a group that is joined to it, gives the id of another order of the same payment.
+func (s status) namesAnother(order string) bool {
+	return slices.ContainsFunc([]string{s.Instruction, s.ItsMessage, s.Message}, func(name string) bool {
+		return paymentIn(name) == paymentIn(order) && plainName(name) != order
+	}) || slices.ContainsFunc(s.groups, func(group status) bool { return group.namesAnother(order) })
 }
 
 // repeated returns all that it says of a payment's terms. The sum of a link's own message may be that of several payments.
@@ -242,6 +249,8 @@ func (s status) judge(id string, sent *terms, ownReasons []string) (Finding, err
 		return found, nil
 	} else if len(sent.Order) > len(id) && !s.names(sent.Order) {
 		return Finding{}, fmt.Errorf("it may reject an earlier order, since it doesn't give the id of the last, %s", sent.Order)
+	} else if sent.Order != "" && s.namesAnother(sent.Order) {
+		return Finding{}, fmt.Errorf("it names another order of that payment than the last, %s", sent.Order)
 	}
 	if len(reasons) == 0 {
 		reasons = []string{NoReason}

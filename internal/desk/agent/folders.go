@@ -3,6 +3,7 @@ package agent
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -11,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
 	"github.com/tidewater-clearing/tidewater/internal/storage/durable"
 )
 
@@ -60,7 +62,7 @@ func OpenFolders(directory string, banks map[uint64]Bank, finalReasons []string)
 		return nil, err
 	}
 	if f.changes, err = openTally(f.path("outbox", ".changes-")); err == nil {
-		err = durable.Sync(directory)
+		err = errors.Join(durable.RemoveDrafts(f.path("outbox")), durable.RemoveDrafts(f.path("sent")), durable.Sync(directory))
 	}
 	if err != nil {
 		return nil, errors.Join(err, f.Close())
@@ -82,6 +84,9 @@ func (f *Folders) answerTo(id string) string { return f.path("sent", id+".pacs.0
 
 // likenessOf stands in for the copy of a message that may have been sent from folders that are lost.
 func (f *Folders) likenessOf(id string) string { return f.path("sent", id+".unknown.xml") }
+
+// markOf has the identity of the file that was staged. One that a backup brings back has another.
+func (f *Folders) markOf(id string) string { return f.path("sent", id+".staged.json") }
 
 func (f *Folders) takeTurn(id string) (end func()) {
 	turn := &f.turns[id[0]<<4^id[1]]
@@ -120,7 +125,31 @@ func (f *Folders) Prepare(_ context.Context, p Payment) error {
 	if err := f.changes.advance(1); err != nil {
 		return err
 	}
-	return durable.Publish(f.staged(p.ID), creditTransfer(p, time.Now()))
+	if err := durable.Publish(f.staged(p.ID), creditTransfer(p, time.Now())); err != nil {
+		return err
+	}
+	identity, err := disk.OS{}.Identify(f.staged(p.ID))
+	if err != nil {
+		return err
+	}
+	mark, _ := json.Marshal(identity) // Two numbers can't fail.
+	return durable.WriteFile(f.markOf(p.ID), mark)
+}
+
+// readStaged returns a message if it is in the very file that was staged, which proves that it has not been sent.
+// Otherwise its error is fs.ErrNotExist.
+func (f *Folders) readStaged(id string) ([]byte, error) {
+	mark, err := os.ReadFile(f.markOf(id))
+	if err != nil {
+		return nil, err
+	}
+	var original disk.Identity
+	if present, err := (disk.OS{}).Identify(f.staged(id)); err != nil {
+		return nil, err
+	} else if json.Unmarshal(mark, &original) != nil || !original.Matches(present) {
+		return nil, fs.ErrNotExist
+	}
+	return os.ReadFile(f.staged(id))
 }
 
 // Pay sends the message if it is staged, and waits for its answer.
@@ -149,7 +178,7 @@ func (f *Folders) send(p Payment) error {
 		return err
 	}
 	defer f.takeTurn(p.ID)()
-	message, err := os.ReadFile(f.staged(p.ID))
+	message, err := f.readStaged(p.ID)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
@@ -164,6 +193,9 @@ func (f *Folders) send(p Payment) error {
 	}
 	if err == nil {
 		err = durable.Sync(f.path("outbox"))
+	}
+	if err == nil {
+		_ = os.Remove(f.markOf(p.ID)) // One that stays marks nothing.
 	}
 	return err
 }
@@ -204,7 +236,7 @@ func (*Folders) Present(Payment) place { return place{} }
 // Forget drops a message that has not been sent.
 func (f *Folders) Forget(p Payment) error {
 	defer f.takeTurn(p.ID)()
-	return removeAll(f.staged(p.ID))
+	return removeAll(f.staged(p.ID), f.markOf(p.ID))
 }
 
 // Decide takes back a message that must not leave. It files a fate like an answer, so that one which contradicts it is noticed.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -248,5 +249,66 @@ func TestARejectionThatWasReadBeforeASecondOrderIsNotFiledAfterIt(t *testing.T) 
 	takeOutbox(f)
 	if isNew, _ := f.file(reports[0].answers[0], hearsay{}); isNew {
 		t.Error("it has been filed")
+	}
+}
+
+// Bug 1593. Each of four places has no id, a link's own, the first order's or the second's.
+func TestARejectionCountsOnlyIfItNamesTheLastOrderAndNoOther(t *testing.T) {
+	second := payment
+	second.Repeat = "abc"
+	names := []string{"", "LINK-1", payment.ID, payment.ID + second.Repeat}
+	for _, last := range []Payment{payment, second} {
+		sent := must.Get(readTerms(creditTransfer(last, time.Now())))
+		for i := range 256 {
+			given := []string{names[i&3], names[i>>2&3], names[i>>4&3], names[i>>6]}
+			text := ""
+			for _, group := range given[2:] {
+				if group != "" {
+					text += "<OrgnlGrpInfAndSts><OrgnlMsgId>" + group + "</OrgnlMsgId><GrpSts>ACTC</GrpSts></OrgnlGrpInfAndSts>"
+				}
+			}
+			text += fmt.Sprintf("<TxInfAndSts><OrgnlGrpInf><OrgnlMsgId>%s</OrgnlMsgId></OrgnlGrpInf><OrgnlInstrId>%s</OrgnlInstrId><OrgnlUETR>ID</OrgnlUETR>%s</TxInfAndSts>",
+				given[0], given[1], rejection("AC04"))
+			counts := must.Get(readAnswers([]byte(statusReport(text)), func(string) (*terms, error) { return sent, nil }, nil))[0].Stage == refused
+			other, isOwn := names[5-slices.Index(names, sent.Order)], slices.Contains(given[:2], sent.Order)
+			if counts && (slices.Contains(given[:2], other) || last == second && !isOwn && given[0] != "") || !counts && isOwn && !slices.Contains(given, other) {
+				t.Errorf("after the order %s, a rejection with the ids %q counts: %t", sent.Order, given, counts)
+			}
+		}
+	}
+}
+
+// Bug 1594. A backup may have missed any of the files.
+func TestNoPartOfABackupSendsAMessageAgain(t *testing.T) {
+	for caught, files := 0, 1; caught < 1<<files; caught++ {
+		f := openFolders(t, t.TempDir())
+		p, backup := routed(f), map[string][]byte{}
+		must.Do(f.Prepare(t.Context(), p))
+		paths := must.Get(filepath.Glob(f.path("*", "*")))
+		files = len(paths)
+		for i, path := range paths {
+			if caught>>i&1 == 1 {
+				backup[path] = must.Get(os.ReadFile(path))
+			}
+		}
+		must.Do(f.send(p))
+		must.Do(os.Rename(f.outgoing(p.ID), f.path("taken")))
+		for path, text := range backup {
+			must.Do(os.WriteFile(path, text, 0o600))
+		}
+		f = reopen(t, f)
+		if must.Do(f.send(p)); takeOutbox(f) > 0 {
+			t.Errorf("it has been sent again from the files %b of %q", caught, paths)
+		}
+	}
+}
+
+func TestWhatAKillLeftHalfWrittenIsRemoved(t *testing.T) {
+	f := openFolders(t, t.TempDir())
+	for _, folder := range []string{"outbox", "sent", "inbox"} {
+		must.Do(os.WriteFile(f.path(folder, ".unfinished-X"), nil, 0o600))
+	}
+	if left := must.Get(filepath.Glob(reopen(t, f).path("*", ".unfinished-*"))); !slices.Equal(left, []string{f.path("inbox", ".unfinished-X")}) {
+		t.Errorf("%q are left", left)
 	}
 }

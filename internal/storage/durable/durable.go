@@ -14,6 +14,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 )
 
@@ -112,9 +113,22 @@ func buffered(write func(io.Writer) error) func(*os.File) error {
 	}
 }
 
+const draftPrefix = ".unfinished-"
+
+// RemoveDrafts removes the half-written files that crashes have left in a directory. Nobody may be writing there.
+func RemoveDrafts(directory string) error {
+	files, err := os.ReadDir(directory)
+	for _, file := range files {
+		if strings.HasPrefix(file.Name(), draftPrefix) {
+			err = errors.Join(err, os.Remove(filepath.Join(directory, file.Name())))
+		}
+	}
+	return err
+}
+
 // place writes a draft beside path, and has move give it that name once it is whole and on the disk.
 func place(path string, mode fs.FileMode, fill func(draft *os.File) error, move func(draft, path string) error) error {
-	draft, err := os.OpenFile(filepath.Join(filepath.Dir(path), ".unfinished-"+rand.Text()), os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
+	draft, err := os.OpenFile(filepath.Join(filepath.Dir(path), draftPrefix+rand.Text()), os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
 	if err != nil {
 		return &fs.PathError{Op: "write", Path: path, Err: errors.Unwrap(err)}
 	}
