@@ -97,7 +97,7 @@ var deskMutants = []mutant{
 	{"desk: a release needs no ref", "cmd/tidewater/matching.go",
 		`in.Kind == instruction.Hold || in.Kind == instruction.Cancel}`, `in.Kind != instruction.Modify}`, []string{"cmd/tidewater"}},
 	{"desk: a gateway reports on a bond whose unit it lacks", "internal/desk/gateway/feed.go",
-		`g.learnNextUnit(r.page.Outcomes); trouble != nil`, `g.learnNextUnit(r.page.Outcomes); false`, []string{"internal/desk/gateway"}},
+		`g.learnUnitOfNearMiss(next.Receipt)); trouble != nil`, `g.learnUnitOfNearMiss(next.Receipt)); false`, []string{"internal/desk/gateway"}},
 	{"desk: an issuer alone changes a bond's unit", "internal/ledger/state/terms.go",
 		`given.FaceDecimals != terms.FaceDecimals &&`, `false &&`, []string{"internal/ledger"}},
 	{"desk: T+N is counted by a stale calendar", "cmd/tidewater/business_days.go",

@@ -100,7 +100,7 @@ func (g *Gateway) follow(ctx context.Context) (trouble error) {
 		if !g.knowsHoursOf(next.Receipt) {
 			break
 		}
-		if trouble := g.learnNextUnit(r.page.Outcomes); trouble != nil {
+		if trouble := cmp.Or(g.learnNextUnit(r.page.Outcomes), g.learnUnitOfNearMiss(next.Receipt)); trouble != nil {
 			return unlessWaiting(trouble)
 		}
 		if g.note(next); g.Progress.Written > written {

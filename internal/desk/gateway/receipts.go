@@ -214,7 +214,6 @@ func (g *Gateway) adviseOfNearMiss(alleged *receipt.Receipt) {
 		return
 	}
 	if e := g.entry(g.nameOf(miss.Ref)); e != nil && !(e.Listed && alleged.Height < g.Progress.ReplayEnd) {
-		g.doubtOldUnit(miss.Instruction.ISIN) // It may be just that which differs.
 		own := &receipt.Receipt{Block: alleged.Block, Instruction: *miss.Instruction, Outcome: instruction.Unmatched, Progress: instruction.Progress{Held: e.Held}}
 		g.reply(e.Label, g.desk.Report(g.underTxID(own), e.source(), iso20022.Background{Previous: e.Outcome, Modified: e.Modified})...)
 	}

@@ -169,24 +169,51 @@ func (g *Gateway) checkRequest(request *iso20022.Request, delaysHold bool) (t ta
 		}
 	}
 	request.SellersAmount = cmp.Or(g.entry(in.Target), new(entry)).SellersAmount
-	request.Faults, trouble = g.desk.Contradictions(*request, t.terms, t.source)
+	request.Faults, trouble = g.contradictions(request, t, delaysHold)
 	if isin := t.terms.ISIN; request.Faults != nil && g.hasOldUnit(isin) { // It may give a face amount by a new one.
 		if err := g.learnUnit(isin); err != nil && !delaysHold {
 			return t, err
 		}
-		g.doubtOldUnit(isin)
-		request.Faults, trouble = g.desk.Contradictions(*request, t.terms, t.source)
+		if request.Faults, trouble = g.contradictions(request, t, delaysHold); request.Faults != nil && g.hasOldUnit(isin) {
+			request.Faults = slices.Concat(request.Faults, unitIsOld)
+		}
 	}
 	if request.Faults != nil && request.GivesAmount() && t.terms.Kind == instruction.Receive && request.SellersAmount == 0 {
 		var err error
 		if request.SellersAmount, err = g.sellersAmountOf(t.terms); err == nil {
-			request.Faults, trouble = g.desk.Contradictions(*request, t.terms, t.source)
+			request.Faults, trouble = g.contradictions(request, t, delaysHold)
 		} else if request.Faults = amountIsUnknown; !delaysHold {
 			return t, err
 		}
 	}
 	return t, unlessNeedless(trouble, in.Kind)
 }
+
+// contradictions goes by the unit that was last read, even if replies doubt it. Where none has been read, only a hold goes
+// ahead with its face amount unchecked.
+func (g *Gateway) contradictions(request *iso20022.Request, t target, delaysHold bool) (_ iso20022.Faults, trouble error) {
+	var unread error
+	desk := *g.desk
+	desk.LastRegister = func(isin string) (decimals int, _ error) {
+		if read, has := g.units.read[isin]; has {
+			return read.decimals, nil
+		}
+		decimals, unread = g.faceDecimalsOf(isin)
+		return decimals, unread
+	}
+	faults, trouble := desk.Contradictions(*request, t.terms, t.source)
+	switch {
+	case faults != nil, unread == nil, errors.Is(unread, iso20022.ErrNoSuchBond), request.Instruction.Kind == instruction.Hold:
+		return faults, trouble
+	case delaysHold:
+		return unitIsUnknown, trouble
+	}
+	return nil, unread
+}
+
+var unitIsOld = faultOf("OTHR", "The nodes have yet to say whether the bond's unit has changed. If it has, send this again.")
+
+var unitIsUnknown = faultOf("OTHR", "The nodes have yet to give the bond's unit, and your hold can't wait for that. Nothing has been done: send this again.")
 
 var amountIsUnknown = faultOf("OTHR", "The nodes have yet to say which amount the seller gave, and your hold can't wait for that. Nothing has been done: send this again.")
 

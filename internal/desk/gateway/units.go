@@ -84,7 +84,9 @@ func (g *Gateway) hasOldUnit(isin string) bool {
 
 func (g *Gateway) doubtOldUnit(isin string) {
 	if g.hasOldUnit(isin) {
-		g.units.read[isin] = unit{readAt: g.units.read[isin].readAt, isDoubted: true}
+		read := g.units.read[isin]
+		read.isDoubted = true
+		g.units.read[isin] = read
 	}
 }
 
@@ -117,6 +119,17 @@ func (g *Gateway) learnNextUnit(outcomes []receipt.FeedOutcome) (trouble error) 
 		}
 	}
 	return trouble
+}
+
+// learnUnitOfNearMiss is learnUnit for the member's own trade that an allegement nearly matches, which may be in another bond.
+func (g *Gateway) learnUnitOfNearMiss(r *receipt.Receipt) (trouble error) {
+	if r.Outcome != instruction.Unmatched || g.isOwn(&r.Instruction) {
+		return nil
+	}
+	if miss := g.desk.Unmatched.Nearest(&r.Instruction); miss != nil {
+		return g.learnUnit(miss.Instruction.ISIN)
+	}
+	return nil
 }
 
 // A unitsCheck is the search for the units of one list of positions. A unit that was recent when it began serves to the end,

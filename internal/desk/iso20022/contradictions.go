@@ -105,8 +105,11 @@ func (c comparison) compareReferences(given *element) {
 func (c comparison) compareSecurities(holder, quantity *element, code string) {
 	in := c.named.in
 	c.compareText("OTHR", "ISIN", holder.textAt("FinInstrmId/ISIN"), in.ISIN)
+	if quantity == nil {
+		return
+	}
 	decimals, isKnown := c.lastDecimals(in.ISIN)
-	if quantity == nil || !isKnown && quantity.name == "FaceAmt" { // The request names its trade all the same, and a hold can't wait.
+	if !isKnown && quantity.name == "FaceAmt" { // The caller knows that its register has failed, and whether the request can wait.
 		return
 	}
 	if units, valid := unitsOf(quantity, decimals); !valid || units != in.Quantity {

@@ -19,6 +19,7 @@ func (r *reader) readMatching() {
 	if common != "" && !isText(common, instruction.MaxRefLength) {
 		r.fail("IIND", "CmonId must have at most %d characters.", instruction.MaxRefLength)
 	}
+	r.checkSpelling("IIND", common)
 	r.in.Schedule.Matching = instruction.Matching{CommonRef: common, FromClient: r.readClient(deliverers, !r.receives), ToClient: r.readClient(receivers, r.receives)}
 }
 

@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 
+	"golang.org/x/text/unicode/norm"
+
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
 
@@ -32,6 +34,9 @@ func (d *Desk) ReadRequests(m *Message) ([]Request, error) {
 	whole := &reader{Desk: d, body: m.body}
 	whole.checkOwner(m.body.at("AcctOwnr"), "SAFE")
 	whole.checkProcessingDate(m)
+	if slices.ContainsFunc(m.Names(), func(name string) bool { return !norm.NFC.IsNormalString(name) }) {
+		whole.fail("REFE", "The message's id is not in Unicode's composed form, so a repeat could not be told. If this is new, give it another BizMsgIdr.")
+	}
 	var requests []Request
 	for _, details := range m.requestDetails() {
 		r := &reader{Desk: d, body: m.body, faults: slices.Clone(whole.faults)}
