@@ -1132,6 +1132,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1586](bugs/bug-1586-a-store-error-passes-for-a-sound-checkpoint.md) | a store's error made a given-up checkpoint count as sound | mended |
 | [1587](bugs/bug-1587-lost-signatures-keep-archives-repairing.md) | archives stay `repairing` for good if every copy of a block's signatures is lost | **open** |
 | [1588](bugs/bug-1588-void-needs-the-whole-history.md) | `void` needs the member's whole history | **open** |
+| [1593](bugs/bug-1593-a-rejection-that-names-two-orders.md) | a rejection that named two orders returned the bonds | mended |
+| [1594](bugs/bug-1594-a-live-backup-sent-orders-again.md) | folders from a live backup sent orders again | **open** |
 | [1610](bugs/bug-1610-a-transfer-did-not-wait-for-a-held-lock.md) | in a backlog, a transfer was refused for lack of the bonds that a held lock was to deliver | mended |
 | [1650](bugs/bug-1650-a-restored-archive-has-part-of-a-volume.md) | a restored archive could not serve the blocks of its last volume | mended |
 | [1710](bugs/bug-1710-a-late-copys-rejection-returned-paid-bonds.md) | a late copy's rejection returned paid bonds | mended |

@@ -1,5 +1,7 @@
 # Bug 1594: folders from a live backup sent orders again
 
+**Open** for a backup that is made and restored by hard links.
+
 **Found by** an independent model-run test of the fix of bug 1577.
 
 **How it showed.** A `cp -a` of busy folders missed the outbox's tally, which was renamed meanwhile. Once that backup was copied over the folders, 8 to 12 of 40 orders were sent a second time.
@@ -14,4 +16,4 @@ It rests on what a file's identity can tell. A backup that is made and restored 
 
 The agent now also removes, as it starts, the `.unfinished-*` files that kills have left in `outbox` and `sent`.
 
-**Test.** `TestNoPartOfABackupSendsAMessageAgain` and `TestWhatAKillLeftHalfWrittenIsRemoved`.
+**Test.** `TestNoPartOfABackupSendsAMessageAgain` and `TestWhatAKillLeftHalfWrittenIsRemoved`. `TestABackupByHardLinksSendsNoMessageAgain` is expected to fail.

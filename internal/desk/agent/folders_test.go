@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 var payment = Payment{ID: new(secrets).paymentID([32]byte{}), Payer: 1, Payee: 2, Currency: "EUR", Amount: 12345, CommonRef: "A&B <1>", Date: modelDate}
@@ -300,6 +301,28 @@ func TestNoPartOfABackupSendsAMessageAgain(t *testing.T) {
 		if must.Do(f.send(p)); takeOutbox(f) > 0 {
 			t.Errorf("it has been sent again from the files %b of %q", caught, paths)
 		}
+	}
+}
+
+func TestABackupByHardLinksSendsNoMessageAgain(t *testing.T) {
+	if openbug.Fails(t, 1594, "sent again") {
+		return
+	}
+	f, backup := openFolders(t, t.TempDir()), t.TempDir()
+	p := routed(f)
+	must.Do(f.Prepare(t.Context(), p))
+	paths := slices.DeleteFunc(must.Get(filepath.Glob(f.path("*", "*"))), func(path string) bool { return strings.Contains(path, ".changes-") })
+	for i, path := range paths {
+		must.Do(os.Link(path, fmt.Sprint(backup, "/", i)))
+	}
+	must.Do(f.send(p))
+	must.Do(os.Rename(f.outgoing(p.ID), f.path("taken")))
+	for i, path := range paths {
+		must.Do(os.Rename(fmt.Sprint(backup, "/", i), path))
+	}
+	f = reopen(t, f)
+	if must.Do(f.send(p)); takeOutbox(f) > 0 {
+		t.Error("it has been sent again")
 	}
 }
 
