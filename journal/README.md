@@ -1132,6 +1132,10 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1586](bugs/bug-1586-a-store-error-passes-for-a-sound-checkpoint.md) | a store's error made a given-up checkpoint count as sound | mended |
 | [1587](bugs/bug-1587-lost-signatures-keep-archives-repairing.md) | archives stay `repairing` for good if every copy of a block's signatures is lost | **open** |
 | [1588](bugs/bug-1588-void-needs-the-whole-history.md) | `void` needs the member's whole history | **open** |
+| [1589](bugs/bug-1589-a-doubted-unit-lets-a-contradictory-request-through.md) | a doubted unit let a contradictory request through | mended |
+| [1590](bugs/bug-1590-the-gateway-signs-an-earlier-release-after-a-link-has-failed.md) | the gateway signs an earlier release after a link has failed | **open** |
+| [1591](bugs/bug-1591-a-release-to-send-later-never-lifts-a-failed-links-hold.md) | a release to send later never lifts a failed link's hold | **open** |
+| [1592](bugs/bug-1592-the-gateway-takes-a-respelt-message-id.md) | the gateway took a respelt BizMsgIdr or CmonId | mended |
 | [1593](bugs/bug-1593-a-rejection-that-names-two-orders.md) | a rejection that named two orders returned the bonds | mended |
 | [1594](bugs/bug-1594-a-live-backup-sent-orders-again.md) | folders from a live backup sent orders again | **open** |
 | [1610](bugs/bug-1610-a-transfer-did-not-wait-for-a-held-lock.md) | in a backlog, a transfer was refused for lack of the bonds that a held lock was to deliver | mended |

@@ -8,6 +8,6 @@
 
 **Fix.** `height.freshUntil` is a floor under both, whoever chose the parent's time and why. It doesn't apply to a parent that came dated over the tolerance ahead, or one slow clock could stop the chain. The simulator's judge fails any run in which a block is attested while its parent is fresh. No vote or signed byte changes, so this holds in every protocol version.
 
-**Cost.** A faulty proposer that dates its block ahead delays the next by up to the clock tolerance, 2 s by default. After a spoilt seal, receipts wait until the interval has run out. That is 0.3 s later in the stories `spoilt-seal` and `split-parents`, which keep their limits.
+**Cost.** A faulty proposer that dates its block ahead delays the next by up to the clock tolerance, 2 s by default. After a spoilt seal, receipts wait until the interval has run out. That is 0.3 s later in the stories `spoilt-seal` and `split-parents`, which keep their limits. The test of a slow clock that stays corrected read a validator's time without giving it a tick, and had passed only because one had just come. It now gives one.
 
 **Test.** `TestNoHeightOpensWhileALateBlockCountsAsFresh`, whose two rows for blocks that are dated ahead now want the whole interval, and `TestManySeedsOfWholeValidatorsBreakNoPromise`, where 6 seeds of 300 showed the second way.

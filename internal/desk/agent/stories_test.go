@@ -58,7 +58,7 @@ func (o *office) expectHealthy() {
 // Bugs 1420 and 1422.
 func TestAGivenUpTradeIsNamedAndThenDeliveredWithNoSecondPayment(t *testing.T) {
 	inBothWays(t, func(o *office) {
-		before, d := o.bonds.height, o.sell()
+		before, d := o.bonds.newestHeight(), o.sell()
 		o.work()
 		o.kill()
 		o.bonds.restart(before)
@@ -103,7 +103,7 @@ func TestAnAgentThatHasLostItsLogPaysForNoOlderLockUntilItsOwnerSaysSo(t *testin
 func TestAPaidLockIsNotReturnedWhenItsStartIsRefused(t *testing.T) {
 	inBothWays(t, func(o *office) {
 		d := o.sell()
-		locked := o.bonds.height
+		locked := o.bonds.newestHeight()
 		o.work()
 		o.kill()
 		o.bonds.restart(locked + 1)
@@ -202,7 +202,7 @@ func TestAfterARestartTheAgentNeedsNoOlderHistory(t *testing.T) {
 		o.locked(func() { o.bonds.isSilent = true })
 		d := o.sell()
 		o.locked(func() { o.bonds.isSilent, o.bonds.height = false, o.bonds.height+10 })
-		kept := o.bonds.height
+		kept := o.bonds.newestHeight()
 		o.work()
 		o.kill()
 		o.bonds.restart(kept)
@@ -270,7 +270,7 @@ func TestTheOwnersRefusalTakesTheMessageBackAndALaterPaymentIsNamed(t *testing.T
 // Bug 1420. The trade that is sent again is newer than the log.
 func TestAfterARestartAndTheLossOfItsLogTheAgentHoldsNewLocksToo(t *testing.T) {
 	inBothWays(t, func(o *office) {
-		before, d := o.bonds.height, o.sell()
+		before, d := o.bonds.newestHeight(), o.sell()
 		o.work()
 		o.kill()
 		o.bonds.restart(before)
@@ -297,7 +297,7 @@ func TestAPaymentThatCannotBeCheckedAfterARestartDeliversNothing(t *testing.T) {
 	inOffice(t, 0, func(o *office) {
 		o.start()
 		d := o.sell()
-		locked := o.bonds.height
+		locked := o.bonds.newestHeight()
 		o.work()
 		o.kill()
 		o.bonds.restart(locked + 1)
@@ -330,7 +330,7 @@ func TestAPaymentInDoubtWithNoAccountsIsLoggedOnlyOnce(t *testing.T) {
 func (o *office) payAfterABackup() *deal {
 	o.kill()
 	d := o.sell()
-	locked := o.bonds.height
+	locked := o.bonds.newestHeight()
 	o.restore("backup", "agent")
 	o.work()
 	o.kill()

@@ -44,6 +44,12 @@ func (c *modelChain) add(in instruction.Instruction, outcome instruction.Outcome
 	return c.outcomes[len(c.outcomes)-1]
 }
 
+func (c *modelChain) newestHeight() uint64 {
+	c.Lock()
+	defer c.Unlock()
+	return c.height
+}
+
 func (c *modelChain) block() *receipt.Block {
 	return &receipt.Block{Height: c.height, Time: uint64(time.Now().UnixMilli())}
 }

@@ -270,6 +270,7 @@ func TestASlowClockStaysCorrectedUnlessAThirdOfStakeShowsAnEarlierTime(t *testin
 		proof.Certificate = c.Certify(proof.Poll.Statement(), test.signers...)
 		if test.late {
 			c.mustPlay("late", "run 10s")
+			b.carryOut(b.router.Tick(b.kept())) // A message brings the time with it. Without that, its two clocks would seem to have parted.
 		}
 		b.router.core.Clocks().AddProof(b.router.network(), proof)
 		if slow := c.now.Sub(b.router.core.Clocks().Time().Earliest); (slow - test.slow).Abs() > 3*time.Second {
