@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,6 +14,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/tidewater-clearing/tidewater/client/internal/keycache"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/receipt"
@@ -51,6 +53,8 @@ type refChecker struct {
 	// restarts counts those of the chain that the client reads. latest returns the last epoch that it knows.
 	restarts int
 	latest   func() *epoch.Epoch
+	// knownRestarts returns the restarts that the client has been shown, in order.
+	knownRestarts func() []*epoch.Handover
 	// directory is this chain's part of Options.Cache, or empty.
 	directory string
 	// migratedAt is the last height of the chain that this one continues, or 0.
@@ -74,7 +78,7 @@ func newRefChecker(c *Client) *refChecker {
 	migratedAt, _ := c.options.Genesis.Origin()
 	r := &refChecker{
 		network: c, migratedAt: migratedAt, searches: semaphore.NewWeighted(maxSearches),
-		restarts: c.receipts.Confirmed(), latest: c.receipts.History().Latest,
+		restarts: c.receipts.Confirmed(), latest: c.receipts.History().Latest, knownRestarts: c.receipts.History().Restarts,
 		keys: map[uint64]*usedKeys{}, gathered: map[keyName][]*inquiry{},
 	}
 	if old := c.options.Genesis.Predecessor; old != nil {
@@ -138,8 +142,8 @@ func (r *refChecker) keysOf(member uint64) *usedKeys {
 }
 
 // cacheOf returns the path of a member's keys. Each restart has a directory, so that a client of the lost chain can't write there.
-// It takes over the last file from before, which may be the only copy if the archives are lost. A cache counts for nothing until
-// a page continues it, so one of a lost chain does no harm.
+// It begins as a copy of the last file from before, which stays, since it may be the only one if the archives are lost. A cache
+// counts for nothing until a page continues it, so one of a lost chain does no harm.
 func (r *refChecker) cacheOf(member uint64) string {
 	after := func(restarts int) string {
 		name := fmt.Sprintf("member-%d.refs", member)
@@ -153,9 +157,20 @@ func (r *refChecker) cacheOf(member uint64) string {
 		if _, err := os.Stat(path); err == nil || os.MkdirAll(filepath.Dir(path), 0o700) != nil {
 			break
 		}
-		_ = os.Rename(after(earlier), path) // The cache works without it.
+		_ = keycache.Copy(after(earlier), path, r.keptSince(earlier)) // The cache works without it.
 	}
 	return path
+}
+
+// keptSince returns a height above which no block is left of the chain as it was after so many restarts.
+func (r *refChecker) keptSince(restarts int) uint64 {
+	height := uint64(math.MaxUint64)
+	for i, restart := range r.knownRestarts() {
+		if i >= restarts {
+			height = min(height, restart.Header.Height)
+		}
+	}
+	return height
 }
 
 func (r *refChecker) awaitStop() {

@@ -61,8 +61,9 @@ func (s *Survey) Draft(options Options) (handovers []*epoch.Handover, losses []L
 	if history, err = follow(s.origin, handovers); err != nil {
 		return nil, nil, err
 	}
-	if from := history.Latest(); trustsOthers(from, whole.Latest()) {
-		terms.Dropped = whole.Handovers(from.Number, math.MaxInt)
+	from := history.Latest()
+	if later := whole.Handovers(from.Number, math.MaxInt); trustsOthers(from, whole.Latest()) || slices.ContainsFunc(later, setsRelays) {
+		terms.Dropped = later
 	}
 	s.ledgers = ledgers
 	restart := epoch.NewRestart(s.nextNumber(base), history.Latest().ID, terms)
@@ -95,6 +96,15 @@ func trustsOthers(from, later *epoch.Epoch) bool {
 	}
 	return !haveSameOperators(from, later) || from.Builds.Serial != later.Builds.Serial || !slices.Equal(from.ApprovedRelays, later.ApprovedRelays) ||
 		!slices.EqualFunc(from.Validators, later.Validators, isSame)
+}
+
+// setsRelays reports whether a handover has a list of relays. That may still wait at the base, and must not be made again even
+// if a later list has undone it.
+func setsRelays(handover *epoch.Handover) bool {
+	return slices.ContainsFunc(handover.Change.Amendments, func(amendment *epoch.Amendment) bool {
+		_, sets := amendment.Terms.(*epoch.SetRelays)
+		return sets
+	})
 }
 
 // markOutdated finds the reports that don't show their validators to be waiting for this restart.

@@ -19,7 +19,7 @@ var restartMutants = []mutant{
 	{"restart: a dropped table's seal is needed", "internal/protocol/chain/fate.go",
 		`cut.Base); base > 0 {`, `cut.Base); base < -1 {`, []string{"receipt"}},
 	{"restart: later keys are not carried", "internal/restart/draft.go",
-		`; trustsOthers(from, whole.Latest()) {`, `; false {`, []string{sim}},
+		`; trustsOthers(from, whole.Latest()) ||`, `; false &&`, []string{sim}},
 	{"restart: a receipt below the list passes", "receipt/fate.go",
 		`restart.MayGoDeeper && !isLinked`, `false && isLinked`, []string{"receipt"}},
 	{"restart: a table is restarted twice", epoch + "/restarts.go",

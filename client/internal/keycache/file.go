@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
+	"github.com/tidewater-clearing/tidewater/internal/storage/durable"
 	"github.com/tidewater-clearing/tidewater/internal/storage/filelock"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
@@ -63,6 +64,27 @@ func (f *file) read(take func(stretch) bool) {
 	if f.size < info.Size() {
 		f.changeIfSize(info.Size(), func(locked *os.File) error { return locked.Truncate(f.size) })
 	}
+}
+
+// Copy makes a file of another's first stretches, as far as they have no entry above a height. It leaves the other as it is.
+func Copy(from, to string, height uint64) error {
+	source, err := os.Open(from)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	var record []byte
+	var size int64
+	for records := bufio.NewReaderSize(source, 1<<16); ; size += int64(headerSize + len(record)) {
+		record = readRecord(records, record)
+		if s, sound := decode(record); !sound || slices.ContainsFunc(s.entries, func(e receipt.FeedEntry) bool { return e.Height > height }) {
+			break
+		}
+	}
+	return durable.Replace(to, func(out io.Writer) error {
+		_, err := io.Copy(out, io.NewSectionReader(source, 0, size))
+		return err
+	})
 }
 
 // readRecord returns the next record in the buffer that it is given, or nil if there is no whole one.
