@@ -82,7 +82,9 @@ func (o *office) locked(do func()) {
 	do()
 }
 
+// wait leaves every other goroutine blocked, so a story may then read the models without their lock.
 func (o *office) wait(d time.Duration) {
+	o.locked(func() {}) // This puts what it has read before whatever a timer goes on to write. A sleep alone doesn't.
 	time.Sleep(d)
 	synctest.Wait()
 }
@@ -131,7 +133,7 @@ func (o *office) kill() {
 	if o.agent == nil {
 		return
 	}
-	synctest.Wait()
+	o.wait(0)
 	progress, err := os.ReadFile(o.path("agent", progressName))
 	o.stop()
 	if o.agent = nil; err == nil {
