@@ -2,7 +2,7 @@
 
 All of it was model-run, on one machine of 32 cores, with the programs as separate processes. No tester had written what it tested.
 
-**Three tests of release 0.3,** of 45 to 55 minutes each, looked for bugs that were not yet listed.
+**Three tests of release 0.3,** of 42 to 53 minutes each, looked for bugs that were not yet listed.
 
 | Part | A | B | C |
 |---|---|---|---|
@@ -20,7 +20,7 @@ The core's tester checked about 55,000 answers and 13,000 reads from eight runs 
 | Restarts | 1 | 4 | 1 | 3 |
 | The ledger's rules | 0 | 0 | 1 | 1 |
 | What desks are shown | 2 | 3 | 1 | 1 |
-| The agent | 3 | 0 | 2 | 1 |
+| The agent | 3 | 0 | 2 | 2 |
 | Buckets and `restart lost` | 3 | 2 | 1 | 3 |
 | The gateway | 1 | 1 | 1 | 2 |
 | Backlogs and memory | 1 | 0 | 0 | 1 |
@@ -28,4 +28,4 @@ The core's tester checked about 55,000 answers and 13,000 reads from eight runs 
 | Second fixes: restarts | 0 | 2 | 0 | 1 |
 | Second fixes: reads | 2 | 2 | 2 | 2 |
 
-**What that shows.** The ledger's rules, which have a second ledger and recorded days to be compared with, came through almost clean. Everywhere else a fix's tester found about as many bugs as the first tester had, and over a third of them were the fix's own. Most lay where a program must guess what its owner meant: whether a command is a repeat, what to renew after a restart, and whether a file has been restored. Those need a fact on the ledger, and not a better guess.
+**What that shows.** The ledger's rules, which have a second ledger and recorded days to be compared with, came through almost clean. Everywhere else each tester found more, and over a third of that had been caused by a fix. Most lay where a program must guess what its owner meant: whether a command is a repeat, what to renew after a restart, and whether a file has been restored. Those need a fact on the ledger, and not a better guess.
