@@ -23,7 +23,7 @@ const largeEnvelope, largeTime = 1024, 50 * time.Millisecond
 // then signs up to four times for each block, or once for each 1,024 instructions if that is more often.
 //
 // Unless the sender has nothing outstanding, the client keeps the instruction for up to two fifths of the gap between blocks, which
-// seldom makes it miss a block, or for as long as relays have no room for the sender's earlier ones. The caller must not change the memory that the instruction points to. Any signatures that
+// seldom makes it miss a block, or for as long as relays have no room for the sender's earlier ones, which only a hold passes. The caller must not change the memory that the instruction points to. Any signatures that
 // it has already, such as a counterparty's, are kept. If a key fails to sign, the answer wraps instruction.ErrCannotSign.
 func SignWith(signers ...instruction.Signer) SubmitOption {
 	return func(o *submitOptions) { o.signers, o.alone = signers, false }
@@ -35,6 +35,8 @@ type platform struct {
 	route  route
 	// signed says that they have been signed alone, and wait only to share a message.
 	signed bool
+	// ahead says that they are holds, which pass their sender's backlog.
+	ahead bool
 }
 
 // A gathering is the instructions that will be sealed and sent together.
@@ -42,6 +44,8 @@ type gathering struct {
 	platform
 	items   []*item
 	beganAt time.Time
+	// subjects are those of its items, but for holds.
+	subjects []uint64
 	// checks counts the times that its callers' contexts have been looked at.
 	checks int
 	// isOvertaken says that another of its sender's has left full. This one may never fill, so it waits for no backlog after that.
@@ -70,15 +74,17 @@ func (all gatherings) end(g *gathering) (items []*item) {
 func (c *Client) gather(it *item, via route) {
 	if c.heldUp[it.sender] > 0 {
 		via = route{}
+		it.goesAhead = it.goesAhead || it.isHold && !c.overtaking.isPending(it.subject, c.queue, c.now())
 	}
-	at := platform{it.sender, via, it.envelope != nil}
+	at := platform{it.sender, via, it.envelope != nil, it.goesAhead}
 	g := c.gatherings[at]
 	if g == nil {
 		g = &gathering{platform: at, beganAt: c.now()}
-		c.gatherings[at] = g
+		c.gatherings[at], c.overtaking.unsealed = g, append(c.overtaking.unsealed, g)
 		c.departAfter(c.gatherTime(at, g.beganAt), g)
 	}
 	g.items = append(g.items, it)
+	c.overtaking.noteGathered(g, it)
 	if size := len(g.items); size == maxSubmissionItems || size%largeEnvelope == 0 && !c.backlogged && c.heldUp[g.sender] == 0 && c.now().Sub(g.beganAt) >= largeTime {
 		delete(c.gatherings, at)
 		for _, other := range c.gatherings {
@@ -89,7 +95,7 @@ func (c *Client) gather(it *item, via route) {
 }
 
 func (c *Client) gatherTime(at platform, now time.Time) time.Duration {
-	if at.signed || c.senders[at.sender] == 0 {
+	if at.signed || at.ahead || c.senders[at.sender] == 0 {
 		return linger
 	}
 	// A machine that is short of cores saves most by signing less often.
@@ -115,7 +121,7 @@ func (c *Client) departAfter(wait time.Duration, g *gathering) { c.after(wait, f
 // as much, just when they have no time to spare.
 func (c *Client) depart(g *gathering) {
 	c.mutex.Lock()
-	isBehindBacklog := c.now().Sub(g.beganAt) < c.heldUp[g.sender] && !g.isOvertaken && !g.isGivenUp(c.now())
+	isBehindBacklog := c.now().Sub(g.beganAt) < c.heldUp[g.sender] && !g.ahead && !g.isOvertaken && !g.isGivenUp(c.now())
 	isStalled := c.now().Sub(g.beganAt) < c.cadence.stall(c.now()) && c.senders[g.sender] > 0
 	if c.gatherings[g.platform] == g && (isBehindBacklog || isStalled || c.awaitsItsTurn(g, c.now())) {
 		c.departAfter(reviewInterval, g)
@@ -137,6 +143,9 @@ func (c *Client) depart(g *gathering) {
 
 	c.mutex.Lock()
 	c.senders.count(g.sender, -len(items))
+	if len(items) > 0 {
+		c.overtaking.noteSealed(g, c.now())
+	}
 	if c.ctx.Err() != nil {
 		answers = failAll(answers, sealed, c.Err())
 	} else {
@@ -192,7 +201,7 @@ func (c *Client) regather() {
 func (c *Client) waitsForLastCall(g *gathering, now time.Time) bool {
 	gap, left, slowness := c.cadence.gap(), c.cadence.untilBlock(now.Add(c.lastCall())), c.cadence.slowness(now)
 	isKept := slowness < slowDecision && c.cadence.gaps[0] < max(c.cadence.interval, pacedInterval)*9/8 && left > gap*15/100 && left < gap*40/100
-	return slowness > 0 && !isKept && !g.signed && c.senders[g.sender] > 0 && now.Sub(g.beganAt) < gap &&
+	return slowness > 0 && !isKept && !g.signed && !g.ahead && c.senders[g.sender] > 0 && now.Sub(g.beganAt) < gap &&
 		left < gap*3/4 && 4*count(c.links, func(l *link) bool { return l.lateness(now) >= delayStep }) > len(c.links)
 }
 

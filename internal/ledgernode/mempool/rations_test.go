@@ -1,10 +1,12 @@
 package mempool
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 // taken counts a member's instructions that some relay has taken.
@@ -63,6 +65,21 @@ func TestOnlyThoseWhoseInstructionsWaitAreRationedAndOnlyUntilTheClockHasCaughtU
 	}
 	if r.advance(ledger.Backlog{Height: 4, Ration: 1000}); !r.admits(flooder, 1000, 50_000, 0) {
 		t.Error("the clock has caught up, and the member is still held")
+	}
+}
+
+// The member's payments have waited. The backlog could not change its deliveries, which would miss a cut-off at the desk.
+func TestARationedMembersDeliveriesThatWouldNotWaitAreTaken(t *testing.T) {
+	if openbug.Fails(t, 1596, "the deliveries are left at the desk") {
+		return
+	}
+	const member = 1
+	var r rations
+	r.noteSent([]label{{payer: member, mayWait: 140_000}})
+	r.advance(ledger.Backlog{Height: 2, Ration: 8333, Members: map[uint64]ledger.Waiting{member: {Now: 140_000, Begun: 140_000}}})
+	deliveries := slices.Repeat([][]byte{{byte(instruction.FOP)}}, 50)
+	if !r.admits(member, countMayWait(deliveries), 0, 0) {
+		t.Error("the deliveries are left at the desk")
 	}
 }
 
