@@ -1140,6 +1140,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1593](bugs/bug-1593-a-rejection-that-names-two-orders.md) | a rejection that named two orders returned the bonds | mended |
 | [1594](bugs/bug-1594-a-live-backup-sent-orders-again.md) | folders from a live backup sent orders again | **open** |
 | [1595](bugs/bug-1595-a-restart-approves-a-dropped-relay-again.md) | a restart from a backup approves a dropped relay again | **open** |
+| [1596](bugs/bug-1596-a-hold-waits-behind-rationed-payments.md) | a rationed member's hold came too late, and its deliveries miss the cut-off | **open** |
 | [1610](bugs/bug-1610-a-transfer-did-not-wait-for-a-held-lock.md) | in a backlog, a transfer was refused for lack of the bonds that a held lock was to deliver | mended |
 | [1650](bugs/bug-1650-a-restored-archive-has-part-of-a-volume.md) | a restored archive could not serve the blocks of its last volume | mended |
 | [1710](bugs/bug-1710-a-late-copys-rejection-returned-paid-bonds.md) | a late copy's rejection returned paid bonds | mended |
