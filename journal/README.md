@@ -1146,6 +1146,9 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1710](bugs/bug-1710-a-late-copys-rejection-returned-paid-bonds.md) | a late copy's rejection returned paid bonds | mended |
 | [1711](bugs/bug-1711-a-snapshot-and-a-restart-pay-twice.md) | an agent that is restored from its volume's snapshot can pay twice | **open** |
 | [1712](bugs/bug-1712-a-forgotten-second-order.md) | with the log and the folders both lost, the first order's rejection counts | **open** |
+| [1731](bugs/bug-1731-a-cancelled-sweep-was-not-renewed.md) | given an export, the renewal left out a cancelled or held sweep | mended |
+| [1732](bugs/bug-1732-a-caution-had-a-trade-paid-twice.md) | a caution told a desk to instruct anew a trade that then settled again | mended |
+| [1733](bugs/bug-1733-a-renewal-named-a-ref-twice.md) | after a second restart, a renewal named a ref twice | mended |
 
 | What no design can mend | |
 |---|---|

@@ -27,5 +27,6 @@ The core's tester checked about 55,000 answers and 13,000 reads from eight runs 
 | Second fixes: the agent and refs | 2 | 0 | 1 | 1 |
 | Second fixes: restarts | 0 | 2 | 0 | 1 |
 | Second fixes: reads | 2 | 2 | 2 | 2 |
+| Second fixes: `restart lost` | 2 | 0 | 1 | 3 |
 
 **What that shows.** The ledger's rules, which have a second ledger and recorded days to be compared with, came through almost clean. Everywhere else each tester found more, and over a third of that had been caused by a fix. Most lay where a program must guess what its owner meant: whether a command is a repeat, what to renew after a restart, and whether a file has been restored. Those need a fact on the ledger, and not a better guess.

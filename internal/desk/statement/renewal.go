@@ -54,6 +54,7 @@ type Caution struct {
 const (
 	adviceSettled  = "had been stopped, and has settled on the kept chain, wholly or in part: see that you don't pay it twice"
 	adviceMoved    = "had moved something before it was stopped: instruct anew whatever of that is lost"
+	adviceMayMove  = "had moved something, and had a request to cancel whose end these records don't show: it may settle again, so instruct nothing in its place before it has ended"
 	adviceHeld     = "was on hold, and the kept chain lacks it: send it again only with hold set to true"
 	adviceAsked    = "had a request to cancel whose end these records don't show, and the kept chain lacks it: unless your books show that it settled, send it again only with hold set to true, and ask again"
 	adviceNoRef    = "had been stopped, the kept chain lacks it, and you have no ref on it to void: don't sign it again, or stop it as soon as it is back"
@@ -225,7 +226,7 @@ func (s *standing) addRows(rows []*Loss) {
 		return
 	}
 	s.hasMoved = s.hasMoved || len(sums) > 0
-	if s.terms == nil {
+	if s.terms == nil || s.terms.Kind == instruction.Sweep { // A sweep's amount is what stays, and it never ends by moving cash.
 		return
 	}
 	asset, whole := s.terms.ISIN, s.terms.Quantity
@@ -299,8 +300,11 @@ func (r *renewer) renew(trades []client.OpenTrade, kept *keptChain) Renewal {
 		open[nameOf(&trades[i].Instruction)] = &trades[i]
 	}
 	isFree := func(ref string) bool { return ref != "" && kept.last[refName{r.member, ref}] == nil }
+	voided := map[string]bool{}
 	void := func(ref string) {
-		renewal.Lines = append(renewal.Lines, RenewalLine{Kind: instruction.Void.String(), Ref: ref})
+		if !voided[ref] {
+			renewal.Lines, voided[ref] = append(renewal.Lines, RenewalLine{Kind: instruction.Void.String(), Ref: ref}), true
+		}
 	}
 	for _, s := range r.stopped() {
 		advise := func(advice string) {
@@ -355,8 +359,10 @@ func (r *renewer) renew(trades []client.OpenTrade, kept *keptChain) Renewal {
 		}
 		if last != nil && hasMovedMore(last, s.moved) {
 			advise(adviceSettled)
-		} else if s.hasMoved && (s.hasEnded || s.isCancelling) {
+		} else if s.hasMoved && s.hasEnded {
 			advise(adviceMoved)
+		} else if s.hasMoved && s.isCancelling {
+			advise(adviceMayMove)
 		}
 	}
 	renewal.Cautions = slices.Compact(renewal.Cautions)

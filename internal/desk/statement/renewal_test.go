@@ -309,3 +309,39 @@ func TestHeightsThatAnEarlierRestartUndidAreNotSaidToStand(t *testing.T) {
 		}
 	}
 }
+
+func rowOf(ref, asset string, units uint64) *Loss {
+	row := &Loss{units: units}
+	row.Sender, row.Ref, row.position.asset = 1, ref, asset
+	return row
+}
+
+// Bug 1731. A sweep's amount is what stays, so no rows show that it has ended.
+func TestACancelledSweepIsRenewedWhateverItHasMoved(t *testing.T) {
+	sweep := instruction.Instruction{Kind: instruction.Sweep, Ref: "W", From: payersAccount, To: payeesAccount, Currency: "EUR", Amount: 1}
+	records := []*Loss{{claim: &receipt.Claim{Instruction: sweep, Outcome: instruction.Cancelled, Time: 1}}, rowOf("W", "EUR", 4)}
+	if r := newRenewer(1, records).renew(nil, &keptChain{}); !slices.Equal(r.Lines, []RenewalLine{{Kind: "VOID", Ref: "W"}}) {
+		t.Errorf("the renewal is %+v", r)
+	}
+}
+
+// Bug 1732. The other side may never have agreed, and the trade then settles again by itself.
+func TestNothingIsToBeInstructedAnewForATradeThatMayNotHaveBeenCancelled(t *testing.T) {
+	request := instruction.Instruction{Kind: instruction.Cancel, Ref: "C", By: 1, Target: "T"}
+	records := []*Loss{{claim: &receipt.Claim{Instruction: request, Outcome: instruction.CancellationRequested, Time: 1}}, rowOf("T", apitest.Bond, 500)}
+	open := []client.OpenTrade{{Instruction: delivery("T", payersAccount, payeesAccount, 500)}}
+	if r := newRenewer(1, records).renew(open, &keptChain{}); !slices.Equal(r.Cautions, []Caution{{1, "T", adviceMayMove}}) {
+		t.Errorf("the renewal is %+v", r)
+	}
+}
+
+// Bug 1733. The first renewal has voided a release, and a second restart has undone that.
+func TestARenewalNamesNoRefTwice(t *testing.T) {
+	var records []*Loss
+	for i, in := range []instruction.Instruction{{Kind: instruction.Release, Ref: "R", By: 1, Target: "T"}, {Kind: instruction.Hold, Ref: "H", By: 1, Target: "T"}, {Kind: instruction.Void, Ref: "R", By: 1}} {
+		records = append(records, &Loss{claim: &receipt.Claim{Instruction: in, Outcome: instruction.Settled, Time: uint64(i + 1)}})
+	}
+	if r := newRenewer(1, records).renew(nil, &keptChain{}); !slices.Equal(r.Lines, []RenewalLine{{Kind: "VOID", Ref: "R"}}) {
+		t.Errorf("the renewal is %+v", r)
+	}
+}
