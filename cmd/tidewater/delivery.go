@@ -21,6 +21,8 @@ type delivery struct {
 	receipt string
 	noWait  bool
 	leeway  drafts.Leeway
+	// meansOwnTarget says that the user has named itself as the sender of a request's target.
+	meansOwnTarget bool
 	// concluded is the receipt with which the sending has ended.
 	concluded *receipt.Receipt
 }
@@ -92,6 +94,7 @@ func (d *delivery) concludeRepeat(command *cobra.Command, c *client.Client, r *r
 	ctx, cancel := context.WithTimeout(command.Context(), d.timeout)
 	defer cancel()
 	j := newJudge(ctx, d.timeout, c, signer, r.Instruction.Target)
+	j.meansOwnRefs = d.meansOwnTarget
 	target, err := j.repeat(ctx, r)
 	if target == nil {
 		return errors.Join(d.conclude(command, c, r), err)

@@ -67,13 +67,19 @@ func checkNotSentBefore(ctx context.Context, c *client.Client, signer instructio
 
 // shareRef readies an operation that is sent with the keys at hand. If it is a repeat, it gets its first sender again, or
 // the first receipt is returned if that one's key is not at hand. Otherwise each of the other keys is put under its ref.
+// It fails if it can't tell a repeat from a new operation.
 func shareRef(ctx context.Context, c *client.Client, in *instruction.Instruction, signers []instruction.Signer) (*receipt.Receipt, error) {
-	var unchecked error
+	var unchecked, inDoubt error
 	for _, signer := range signers {
 		if errors.Is(unchecked, client.ErrUnconfirmed) { // The others would only wait for the same nodes.
 			break
 		}
+		ownRef, _ := signer.Ref()
 		switch first, err := firstUseOfOperation(ctx, c, signer, *in); {
+		case first != nil && (first.Instruction.RefOf(signer.Member) != in.Ref || cmp.Or(ownRef, in.Ref) != in.Ref):
+			// The ref was another member's then, or is now. Only a key that uses it both times shows that a repeat is meant.
+			inDoubt = fmt.Errorf("ref already used: member %d has signed the same operation as member %d's %s, which was %q at height %d. To do it anew, give another --ref",
+				signer.Member, first.Instruction.By, printable(in.Ref), first.Outcome.String(), first.Height)
 		case first != nil && slices.ContainsFunc(signers, func(s instruction.Signer) bool { return s.Member == first.Instruction.By }):
 			in.By = first.Instruction.By
 			return nil, nil
@@ -82,6 +88,9 @@ func shareRef(ctx context.Context, c *client.Client, in *instruction.Instruction
 		case connect.CodeOf(err) != connect.CodeUnauthenticated: // A key that has been replaced can only repeat what it once signed.
 			unchecked = cmp.Or(unchecked, err)
 		}
+	}
+	if inDoubt != nil {
+		return nil, inDoubt
 	}
 	if c.ProtocolVersion() < genesis.Version4 { // From then on the ledger itself refuses any signer's used ref.
 		return nil, unchecked

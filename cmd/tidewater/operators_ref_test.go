@@ -54,7 +54,8 @@ func TestAnOperatorDoesNotSignAgainWhatItHasCosigned(t *testing.T) {
 	_, expect := openDesk(t)
 	reinstateByDraft(expect)
 	moveToAnotherMachine(t)
-	expect("reinstate --ref R-1 --member 2 --key 1.key --key 3.key", "sender 0", "")
+	expect("reinstate --ref R-1 --member 2 --key 1.key --key 3.key", "", "ref already used")
+	expect("reinstate --ref R-1 --member 2 --key 1.key --key 0.key", "sender 0", "")
 	expect("reinstate --ref R-1 --member 2 --key 1.key --draft again", "", "ref already used")
 	expect("reinstate --ref R-1 --member 2 --key 3.key --draft again", "", "")
 	expect("cosign again --key 1.key --ref C-2 --submit", "", "ref already used")
@@ -76,4 +77,19 @@ func TestAnOperatorDoesNotSignAgainWhatItHasCosignedInABlockThatIsPruned(t *test
 	if _, err := runLine(t.Context(), "transfer --key 2.key --ref T --from 2/0 --to 1/0"+bonds+"1"); err == nil {
 		t.Error("the later suspension is lifted")
 	}
+}
+
+func TestANewOperationIsNotTakenForOneThatItsSenderHasCosigned(t *testing.T) {
+	_, expect := openDesk(t)
+	expect("suspend --ref S-1 --member 2 --key 0.key --draft first", "", "")
+	expect("cosign first --key 1.key --ref C-1 --submit", "outcome settled", "")
+	expect("reinstate --ref R-1 --member 2 --key 0.key --key 1.key", "outcome settled", "")
+	for _, other := range []string{"3.key", "3.key --cosigner-ref C-9", "0.key --cosigner-ref C-9"} {
+		expect("suspend --ref S-1 --member 2 --key 1.key --key "+other, "", "ref already used")
+	}
+	expect("transfer --key 2.key --ref F --from 2/0 --to 1/0 --hold --no-wait"+bonds+"1", "on hold", "")
+	for range 2 {
+		expect("suspend --ref S-2 --member 2 --key 1.key --key 3.key --cosigner-ref C-9", "sender 1", "")
+	}
+	expect("transfer --key 2.key --ref T --from 2/0 --to 1/0"+bonds+"1", "", "suspended")
 }

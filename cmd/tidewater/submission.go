@@ -80,6 +80,9 @@ func (s *submission) run(command *cobra.Command, in instruction.Instruction) err
 	if in.Kind.HasBy() {
 		in.By = signers[0].Member
 	}
+	if (in.Kind == instruction.Cancel || in.Kind == instruction.Release) && in.TargetSender != nil && *in.TargetSender == in.By {
+		in.TargetSender, s.meansOwnTarget = nil, true
+	}
 	if s.complete != nil {
 		s.complete(&in)
 	}

@@ -216,3 +216,47 @@ func TestALimitedUserActsOnAJointTradeWhateverItsOtherAccountsDo(t *testing.T) {
 		expect("open --key 2.key --ref O-"+account+" --account 2/"+account, "outcome settled", "")
 	}
 }
+
+func TestARepeatedCancelOfAnOwnTargetNeedsNoArchive(t *testing.T) {
+	testkit.Slow(t)
+	expect := openPruningDesk(t)
+	const pay = "pay --key 2.key --from 2/0 --to 1/0 --currency USD --amount 1 --hold --no-wait --ref "
+	expect(pay+"W-1", "on hold", "")
+	expect("cancel --key 2.key --target W-1", "is cancelled", "")
+	expect("cancel --key 2.key --target W-1", "", "--target-sender 2")
+	expect("cancel --key 2.key --target W-1 --target-sender 2", "outcome cancelled", "")
+	expect(pay+"W-2", "on hold", "")
+	for range 2 {
+		expect("release --key 2.key --ref R-2 --target W-2 --target-sender 2", "has been released", "")
+	}
+	if _, err := runLine(t.Context(), "cancel --key 2.key --target W-2 --target-sender 2"); err == nil || cli.StatusOf(err) == cli.Undecided {
+		t.Errorf("to cancel what has settled gives %v", err)
+	}
+}
+
+func TestAVoidLineIsJudgedForItsOwnSender(t *testing.T) {
+	if openbug.Fails(t, 1599, "a settled trade passes for void") {
+		return
+	}
+	_, expect := openDesk(t)
+	expect(fundBuyer, "outcome settled", "")
+	expect("transfer --key 1.key --key 2.key "+smallSale, "outcome settled", "")
+	clitest.WriteText(t, ".", "void.csv", "ref,kind,sender\nT-1,VOID,2\n")
+	if _, err := runLine(t.Context(), "submit void.csv --key 1.key --key 2.key"); err == nil {
+		t.Error("a settled trade passes for void")
+	}
+}
+
+func TestALimitedUsersVoidPassesNoTradeThatIsWithheldFromHer(t *testing.T) {
+	if openbug.Fails(t, 1730, "a settled trade passes for void") {
+		return
+	}
+	_, expect := openDesk(t)
+	expect(fundBuyer, "outcome settled", "")
+	expect("open --key 2.key --ref O-1 --account 2/OTHER", "outcome settled", "")
+	expect("user add --key 2.key --ref U --name dora --role instruct --unlimited --accounts OTHER --prefix T --public-key "+expect("keygen user --plain --member 2 --out dora.key", "", ""), "settled", "")
+	expect("transfer --key 1.key --key 2.key "+smallSale, "outcome settled", "")
+	if _, err := runLine(t.Context(), "void --ref T-1 --key dora.key"); err == nil {
+		t.Error("a settled trade passes for void")
+	}
+}

@@ -71,5 +71,5 @@ func (r *Row) mayGoOnInNextField(column string) bool {
 		return false
 	}
 	isBeforeRemark := slices.Contains(r.remarks, place+1) && hasText(r.fields[place]) && !strings.ContainsAny(r.fields[place], ".,")
-	return (len(r.fields) > r.headerFields || isBeforeRemark) && restOfNumber.MatchString(r.fields[place+1])
+	return (len(r.fields) > r.headerFields || isBeforeRemark) && restOfNumber.MatchString(strings.TrimSpace(r.fields[place+1]))
 }

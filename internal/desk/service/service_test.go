@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 // post gives a handler a request. Its length is -1 if it comes in chunks.
@@ -71,4 +72,20 @@ func TestFalseIsAnEmptyFieldUnlessItSaysMore(t *testing.T) {
 			t.Errorf("the fields are %v", fields)
 		}
 	}
+}
+
+func TestABodyThatFindsNoRoomIsReadToItsEndBeforeTheAnswer(t *testing.T) {
+	if openbug.Fails(t, 1483, "bytes are unread") {
+		return
+	}
+	var handler http.Handler
+	text := "[" + strings.Repeat(" ", MaxBytes-2) + "]"
+	handler = serving(func(*Exchange) error { // Each waits for the next, until the room is full.
+		body := strings.NewReader(text)
+		if answer := post(handler, body, MaxBytes); answer.Code == http.StatusTooManyRequests && body.Len() > 0 {
+			t.Errorf("%d bytes are unread", body.Len())
+		}
+		return nil
+	})
+	post(handler, strings.NewReader(text), MaxBytes)
 }
