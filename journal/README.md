@@ -1036,7 +1036,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1480](bugs/bug-1480-repayment-has-no-supply-row.md) | a repayment left the issuer's statement with the bonds outstanding | mended |
 | [1481](bugs/bug-1481-the-forecast-misses-payouts-and-claims.md) | the forecast misses unapproved payouts, and claims on a bond that is being repaid | **open** |
 | [1482](bugs/bug-1482-a-claims-debit-and-an-acceptances-quantity.md) | a claim between two clients has no debit, and an acceptance has only the rest | mended |
-| [1483](bugs/bug-1483-serve-failed-common-clients.md) | `serve` failed common clients | mended |
+| [1483](bugs/bug-1483-serve-failed-common-clients.md) | `serve` failed common clients | **open** |
 | [1484](bugs/bug-1484-lesser-faults-of-the-console.md) | lesser faults of the console | **open** |
 | [1485](bugs/bug-1485-a-revoked-key-signs-a-restart.md) | a suspended operator's revoked key signed a restart that took over a healthy chain | **open** |
 | [1486](bugs/bug-1486-a-restore-stops-below-the-reported-height.md) | a restore lost receipts that the bucket was reported to have | mended |
@@ -1093,7 +1093,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1546](bugs/bug-1546-a-killed-gateway-rejects-a-timely-link.md) | a killed gateway rejects a link that came in time | mended |
 | [1547](bugs/bug-1547-a-repeat-failed-like-a-refusal-without-the-agent.md) | with the agent down, a repeat failed like a refusal | mended |
 | [1548](bugs/bug-1548-open-links-slow-the-whole-gateway.md) | open linked trades slow the whole gateway | mended |
-| [1549](bugs/bug-1549-remarks-swallow-a-line-or-an-amount.md) | a column of remarks swallows a line, or most of an amount | mended |
+| [1549](bugs/bug-1549-remarks-swallow-a-line-or-an-amount.md) | a column of remarks swallows a line, or most of an amount | **open** |
 | [1550](bugs/bug-1550-an-allegement-gives-a-date-that-its-side-lacks.md) | an allegement gives a settlement date that its side lacks | mended |
 | [1551](bugs/bug-1551-a-check-passes-a-bucket-that-cannot-be-restored.md) | `bucket check` passed a bucket that could not be restored | mended |
 | [1552](bugs/bug-1552-restart-lost-forgets-an-earlier-restart.md) | after two restarts, `restart lost` vouched for heights that the first had undone | mended |
@@ -1141,11 +1141,15 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1594](bugs/bug-1594-a-live-backup-sent-orders-again.md) | folders from a live backup sent orders again | **open** |
 | [1595](bugs/bug-1595-a-restart-approves-a-dropped-relay-again.md) | a restart from a backup approves a dropped relay again | **open** |
 | [1596](bugs/bug-1596-a-hold-waits-behind-rationed-payments.md) | a rationed member's hold came too late, and its deliveries miss the cut-off | **open** |
+| [1597](bugs/bug-1597-a-new-suspension-passed-for-a-repeat.md) | a new suspension passed for a repeat | mended |
+| [1598](bugs/bug-1598-the-advice-for-a-repeated-cancel-was-refused.md) | the advice for a repeated `cancel` was refused | mended |
+| [1599](bugs/bug-1599-void-lines-of-a-second-key.md) | a second key's `VOID` line passes a joint trade | **open** |
 | [1610](bugs/bug-1610-a-transfer-did-not-wait-for-a-held-lock.md) | in a backlog, a transfer was refused for lack of the bonds that a held lock was to deliver | mended |
 | [1650](bugs/bug-1650-a-restored-archive-has-part-of-a-volume.md) | a restored archive could not serve the blocks of its last volume | mended |
 | [1710](bugs/bug-1710-a-late-copys-rejection-returned-paid-bonds.md) | a late copy's rejection returned paid bonds | mended |
 | [1711](bugs/bug-1711-a-snapshot-and-a-restart-pay-twice.md) | an agent that is restored from its volume's snapshot can pay twice | **open** |
 | [1712](bugs/bug-1712-a-forgotten-second-order.md) | with the log and the folders both lost, the first order's rejection counts | **open** |
+| [1730](bugs/bug-1730-a-limited-users-void-passes-a-withheld-trade.md) | a limited user's `void` passes a trade that is withheld from her | **open** |
 | [1731](bugs/bug-1731-a-cancelled-sweep-was-not-renewed.md) | given an export, the renewal left out a cancelled or held sweep | mended |
 | [1732](bugs/bug-1732-a-caution-had-a-trade-paid-twice.md) | a caution told a desk to instruct anew a trade that then settled again | mended |
 | [1733](bugs/bug-1733-a-renewal-named-a-ref-twice.md) | after a second restart, a renewal named a ref twice | mended |
