@@ -69,6 +69,8 @@ func ambush(liars int) trial {
 			workload.Fault{At: 3000, Action: workload.Partition, Sides: [][]int{everyone[liars:7], everyone[7:]}},
 			workload.Fault{At: 3000, Action: workload.Byzantine, Validators: everyone[:liars], Behaviour: workload.Equivocate},
 			workload.Fault{At: 25_000, Action: workload.Heal},
+			// A run ends at its last fault. This one changes nothing, and leaves the stranded side its time to catch up.
+			workload.Fault{At: 25_000 + maxTrail, Action: workload.Heal},
 		),
 		demands: []demand{leavesEvidence, plays("sprang an ambush", "proposed two blocks", "hid a block")},
 	}
@@ -120,7 +122,8 @@ func TestSmallTrials(t *testing.T) {
 		{name: "third", flags: "--scenario third --stake zipf", demands: []demand{stalls}},
 		{name: "split", flags: "--scenario split", demands: []demand{stalls}},
 		{name: "power-cut", flags: "--scenario power-cut --fault-for 1s", demands: []demand{stalls}},
-		{name: "equivocate", flags: "--scenario equivocate", demands: []demand{leavesEvidence, plays("proposed two blocks", "hid a block")}},
+		// A busy machine makes a block every 2 s, and no attacker's turn to propose comes before the twelfth.
+		{name: "equivocate", flags: "--scenario equivocate --duration 24s", demands: []demand{leavesEvidence, plays("proposed two blocks", "hid a block")}},
 		equivocateOften(len(liars)),
 		ambush(len(liars)),
 		{name: "censor", flags: "--scenario censor --duration 16s", demands: []demand{plays("left transfers out", "dropped a submission")}},
