@@ -19,3 +19,5 @@ A real network plays each rule once at most, so the days are what guards the rul
 **Named rules.** Each rule of version 5 is a constant in `internal/protocol/rule`, and a test forbids comparing a version with 5 or more elsewhere. The 120 older comparisons stay as they are. They can't change any more, and rewriting them would only risk the results that the recordings hold still.
 
 **The new chain id** changes every draw in the simulator. No passing test failed for that. The marked tests of bugs 1300 and 1405 still failed, but in other words: the wait now outlasts the run, and is printed in hours. With seeds 1 to 3 the relay of 1300 was back after 42 s, never and never in version 4, and after never, 41.5 s and 40.5 s in version 5. The black start's worst waits were 47 to 60 s in version 4, and 50 s, 53 s and past the run's end in version 5. We first widened the pattern of their symptoms. A model-run review found that looser, since a relay that never returns would pass for the known slowness. So both tests are as they were, and keep the draws of version 4.
+
+Two small trials of `scripts/faults` failed on a busy machine, and in both the test was wrong. In `equivocate` the attackers' first turn to propose had moved from height 17 to 23, and the run ended at 19 to 21. It now lasts 24 s and not 12, with the same demands. `ambush` ended at the instant of its heal, and counted the time for which a side had been cut off as time to catch up. So it failed whenever some of that side, but not all, caught up before the bench stopped. It now goes on for the 6 s that any validator may trail.
