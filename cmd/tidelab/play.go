@@ -67,6 +67,7 @@ func newPlayCommand() *cobra.Command {
 	flags.StringVar(&parameters, "parameters", "{}", `changes to the default parameters, as in a genesis file: '{"uplinks": 3}'`)
 	flags.BoolVar(&trace, "trace", false, "print the validators' logs, and all else that happens")
 	flags.BoolVar(&pairs, "blocks", false, "also print when each block had each round of votes, and how long its rows waited")
+	flags.BoolVar(&play.Census, "packets", false, "with each line of progress, also print who sent which packets")
 	addDeploymentFlags(flags, &play.Deployment)
 	_ = command.MarkFlagRequired("workload")
 	return command

@@ -114,6 +114,7 @@ func (m *machine) ownAgent() *adversary.Agent {
 type attacker struct{ *machine }
 
 // Send implements adversary.Validator. It takes a turn on the loop, so an attacker pays for what it sends.
+// In a Play each message is a packet, as it is from an agent on a real node.
 func (a attacker) Send(channel peer.Channel, payload []byte, to ...stake.Index) {
 	p := a.process
 	if channel != peer.Consensus {
@@ -125,7 +126,7 @@ func (a attacker) Send(channel peer.Channel, payload []byte, to ...stake.Index) 
 	p.after(0, func() {
 		p.post(true, func(time.Time) {
 			for _, validator := range to {
-				p.Send(validator, channel, payload)
+				p.send(validator, message{channel: channel, payload: payload, sentAt: p.world.now, alone: p.world.play != nil})
 			}
 		})
 	})
