@@ -9,6 +9,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/invariant"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/trades"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/rule"
 )
 
 // Open trades and payouts are settled by a sequential machine with a time of its own, the settlement clock. It finishes
@@ -29,6 +30,8 @@ func (r *registry) paceAt(time int64) state.Pace {
 		return r.Agenda.Pace
 	case isOld:
 		return r.Agenda.Pace.AfterInVersion3(time-r.Time, r.interval())
+	case rule.PaceAllowsForVotes.HoldsIn(r.amendments.Epoch.Version):
+		return r.Agenda.Pace.AllowingForVotes(time - r.Time).After(time - r.Time)
 	}
 	return r.Agenda.Pace.After(time - r.Time)
 }
@@ -40,6 +43,9 @@ const largeBlock = 1 << 17
 func (x *execution) setBudget(parent *registry) {
 	x.Agenda.Pace = parent.paceAt(x.block.Time)
 	limit, isHurried := x.Limits.Budget, x.block.Hurried || len(x.block.Bodies) > 0
+	if rule.TransfersGoFirst.HoldsIn(x.Protocol) && x.yields(parent, isHurried) {
+		isHurried = true
+	}
 	if !isHurried || x.Protocol < 4 {
 		limit = x.Agenda.Pace.Of(limit)
 	}
@@ -50,6 +56,22 @@ func (x *execution) setBudget(parent *registry) {
 		limit *= 3
 	}
 	x.Budget = state.BudgetOf(limit, isHurried)
+}
+
+// yields moves the clock's Yielding on, and reports whether this is a closing block that leaves its time to a backlog of transfers.
+// It does so only for a night. Less work is better done at once, since transfers cost more while the clock is behind.
+func (x *execution) yields(parent *registry, isHurried bool) (yields bool) {
+	y := &x.Agenda.Yielding
+	if !parent.isBehind() {
+		*y = state.Yielding{}
+	}
+	if isHurried {
+		*y = y.AfterTransfers(x.Time-parent.Time, parent.interval(), len(x.block.Bodies) > x.Limits.Window)
+		return false
+	}
+	yields = y.IsWanted() && x.ledger.queues.HasDue(x.Time, x.Limits.Window)
+	*y = y.AfterClosing(yields)
+	return yields
 }
 
 func (r *registry) interval() int64 {

@@ -59,8 +59,9 @@ type agenda struct {
 	Events []Event
 	// reached counts the events that have left the agenda since the ledger was opened or restored.
 	reached int
-	// Pace is the clock's, for as long as it is behind.
-	Pace Pace
+	// Pace and Yielding are the clock's, for as long as it is behind.
+	Pace     Pace
+	Yielding Yielding
 }
 
 // A Figure names a number that instructions change and the clock reads: a position, or one of those below.
@@ -257,7 +258,7 @@ func (u *Update) OwedAsOfNow(at Place, present Supply) Supply {
 }
 
 func EncodeAgenda(e codec.Encoder, a agenda) {
-	e.Number(a.Pace.cut)
+	e.Numbers(a.Yielding.number()<<paceBits | a.Pace.number())
 	e.Number(len(a.Events))
 	for _, event := range a.Events {
 		e.Numbers(uint64(event.Kind), event.Subject, uint64(event.Value))
@@ -265,7 +266,10 @@ func EncodeAgenda(e codec.Encoder, a agenda) {
 }
 
 func DecodeAgenda(d *codec.Decoder, at *Version) (a agenda) {
-	if a.Pace.cut = int(d.Number()); uint(a.Pace.cut) > unmeasured {
+	both := d.Number()
+	pace, isPace := paceOf(both % (1 << paceBits))
+	yielding, isYielding := yieldingOf(both >> paceBits)
+	if a.Pace, a.Yielding = pace, yielding; !isPace || !isYielding {
 		d.Fail("bad pace")
 	}
 	for count := d.Count(codec.Unlimited); count > 0 && d.Err == nil; count-- {

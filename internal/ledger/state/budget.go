@@ -36,13 +36,15 @@ const standardBudget, hurriedShare = 1_000_000_000, 16
 type Pace struct {
 	// cut is in parts of wholePace.
 	cut int
+	// stretch is how many milliseconds longer than usual a pair of blocks may take, because its votes are slow.
+	stretch int64
 }
 
 // A faulty proposer can make pairs of blocks slow, but can't take more than mostCut. unmeasured takes as much.
 const wholePace, mostCut, unmeasured = 16, 12, 13
 
 // FirstPace begins each backlog. A closing block's cost shows only two pairs later, so it must suit the slowest network.
-var FirstPace = Pace{unmeasured}
+var FirstPace = Pace{cut: unmeasured}
 
 // While the clock is behind, one pair of blocks follows another at once. Each should take from quickPair to slowPair
 // milliseconds: transfers wait for about two pairs, and the votes of each leave the clock idle for half a second.
@@ -52,11 +54,36 @@ const quickPair, slowPair = 1600, 2100
 // A backlog's first gap shows nothing: it is from a block that was not dated back to one that is.
 func (p Pace) After(took int64) Pace {
 	if p == FirstPace {
-		return Pace{mostCut}
+		return Pace{cut: mostCut}
 	}
 	left := int64(wholePace - p.cut)
-	wanted := min((left*min(max(took, quickPair), slowPair)+took-1)/took, 2*left)
-	return Pace{min(max(wholePace-int(wanted), 0), mostCut)}
+	wanted := min((left*min(max(took, quickPair+p.stretch), slowPair+p.stretch)+took-1)/took, 2*left)
+	p.cut = min(max(wholePace-int(wanted), 0), mostCut)
+	return p
+}
+
+// A pair may take leeway longer than it does at the least pace, which about doubles that pace on a slow machine. But no pair is
+// stretched by over mostStretch, since a transfer waits twice that much longer.
+const leeway, mostStretch = 400, 500
+
+// AllowingForVotes comes before After. While a third of stake is away, the votes alone can make a pair slow. The clock would then
+// stay at its least pace, with the ledger nodes idle for most of the time. So what a pair takes at that pace is put down to the votes,
+// until a quicker pair shows otherwise.
+func (p Pace) AllowingForVotes(took int64) Pace {
+	if shown := min(max(took+leeway-quickPair, 0), mostStretch); p.cut == mostCut || shown < p.stretch {
+		p.stretch = shown
+	}
+	return p
+}
+
+// paceBits is the width of a pace's number, of which the cut has the lowest cutBits.
+const paceBits, cutBits = 16, 4
+
+func (p Pace) number() uint64 { return uint64(p.stretch)<<cutBits | uint64(p.cut) }
+
+func paceOf(number uint64) (p Pace, isValid bool) {
+	p = Pace{int(number % (1 << cutBits)), int64(number >> cutBits)}
+	return p, p.cut <= unmeasured && p.stretch <= mostStretch
 }
 
 // IsQuick reports whether the network has borne three quarters of a budget.

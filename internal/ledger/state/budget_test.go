@@ -30,7 +30,25 @@ func TestTheBudgetOfVersion3BeginsWhole(t *testing.T) {
 			t.Fatalf("pair %d took %d ms, and left %d of the budget and not %d", i, pair.took, pace.Of(1600), pair.left)
 		}
 	}
-	if least := (Pace{mostCut}); least.Of(1) != 1 || least.Of(math.MaxInt) < math.MaxInt/4 {
+	if least := (Pace{cut: mostCut}); least.Of(1) != 1 || least.Of(math.MaxInt) < math.MaxInt/4 {
 		t.Error("the smallest or the largest budget is lost")
+	}
+}
+
+// A pair takes its votes' time, and that of a whole budget in proportion.
+func TestSlowVotesAreNotTakenForASlowClock(t *testing.T) {
+	for _, c := range []struct{ votes, whole, leastLeft, longest int64 }{
+		{500, 1000, 16, 1600}, {500, 2000, 9, 2100}, {1400, 1600, 7, 2600}, {500, 6000, 4, 2600}, {2200, 1600, 4, 2600},
+	} {
+		pace, took := FirstPace, int64(0)
+		for pair := range 12 {
+			if took = c.votes + int64(pace.Of(int(c.whole))); took > c.longest {
+				t.Errorf("%+v: pair %d takes %d ms", c, pair, took)
+			}
+			pace, _ = paceOf(pace.AllowingForVotes(took).After(took).number())
+		}
+		if left := int64(pace.Of(wholePace)); left < c.leastLeft {
+			t.Errorf("%+v: the clock has %d sixteenths, in pairs of %d ms", c, left, took)
+		}
 	}
 }

@@ -10,9 +10,9 @@ func (p Pace) AfterInVersion3(took, interval int64) Pace {
 	switch tolerated, left := interval+toleratedDelay, wholePace-p.cut; {
 	case took > tolerated:
 		left = max(int(int64(left)*tolerated/took), left/2)
-		return Pace{min(wholePace-left, mostCut)}
+		return Pace{cut: min(wholePace-left, mostCut)}
 	case took <= interval:
-		return Pace{max(p.cut-recovery, 0)}
+		return Pace{cut: max(p.cut-recovery, 0)}
 	}
 	return p
 }

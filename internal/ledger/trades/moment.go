@@ -150,8 +150,10 @@ func (r *Register) CycleAt(time int64) CycleKind {
 }
 
 // HasWork reports whether a cycle at some time would find at least so many trades queued or due.
-func (q *Queues) HasWork(time int64, trades int) bool {
-	trades -= q.short.Len()
+func (q *Queues) HasWork(time int64, trades int) bool { return q.HasDue(time, trades-q.short.Len()) }
+
+// HasDue reports whether at least so many trades have fallen due by some time, which the clock has neither settled nor queued.
+func (q *Queues) HasDue(time int64, trades int) bool {
 	for key := range q.dated.All() {
 		if trades <= 0 || key.time() > time {
 			break

@@ -56,6 +56,13 @@ const EarlyTurnsGoInOrder Rule = 5
 // without notice could find a block with more than there was room for.
 const AWindowHasRoomToWait Rule = 5
 
+// TransfersGoFirst has the settlement clock put off a night for a backlog of transfers. Before, the first closing block after a
+// stall had the largest budget of all.
+const TransfersGoFirst Rule = 5
+
+// PaceAllowsForVotes lets the clock's budget grow though the votes are slow. Before, an outage kept it at its least.
+const PaceAllowsForVotes Rule = 5
+
 // Version 5: locks and the register.
 
 // LocksTakeAllAccounts has a lock's buyer and its agent sign for all their accounts, since neither acts for any one of them.
