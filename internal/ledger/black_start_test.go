@@ -144,7 +144,7 @@ func BenchmarkBlackStart(b *testing.B) {
 	snapshot := s.Snapshot()
 	report(processorTime("head", func() { snapshot.head() }), "checkpoint-head-ms", time.Millisecond, 1)
 	snapshot.Release()
-	b.ReportMetric(float64(len(s.tip().Agenda.Events)), "events")
+	b.ReportMetric(float64(s.tip().Agenda.Len()), "events")
 
 	var night time.Duration
 	pairs := 0

@@ -17,7 +17,7 @@ import (
 // 500,000 trades that fall due at midnight thus all count as of midnight, though their outcomes fill many blocks. A
 // backlog delays them, and changes no ending. docs/specification/lifecycle.md has the rules.
 
-func (r *registry) isBehind() bool { return !r.register.IsIdle() || len(r.Agenda.Events) > 0 }
+func (r *registry) isBehind() bool { return !r.register.IsIdle() || r.Agenda.Len() > 0 }
 
 // paceAt returns the clock's pace in a child of this block. A closing block has its parent's time, and keeps its pace.
 func (r *registry) paceAt(time int64) state.Pace {
@@ -154,7 +154,7 @@ func (x *execution) runClockTo(kind state.EventKind) {
 	x.EnterClock()
 	for paused := false; !paused && x.isBehind() && !x.Budget.IsSpent(); {
 		if x.register.IsIdle() {
-			x.reach(x.Agenda.Events[0])
+			x.reach(x.Agenda.Next())
 		} else {
 			paused = !x.trading.Step()
 		}

@@ -155,7 +155,7 @@ func (l *Ledger) Undo() {
 	}
 	top := l.tip()
 	l.layers = slices.Delete(l.layers, len(l.layers)-1, len(l.layers))
-	l.store.Revert(&top.undo, &l.tip().Version)
+	l.store.Revert(&top.undo, &top.Version, &l.tip().Version)
 	l.queues.Revert(&top.tradeLog)
 }
 

@@ -64,7 +64,7 @@ func (l *Ledger) Advance(since *Snapshot, plan Plan, from Source) (Saved, error)
 	next := &loading{layer: top, base: since.at, tip: l.tip(), books: l.store.Books, calendar: l.store.Calendar, record: &top.undo}
 	books, err := next.follow(plan, from)
 	if l.store.Books = next.books; err != nil {
-		l.store.Revert(&top.undo, &l.tip().Version)
+		l.store.Revert(&top.undo, &l.tip().Version, &l.tip().Version) // Only the books have changed.
 		return Saved{}, err
 	}
 	top.register.Follow(since.at.register, l.tip().register, l.queues, top.Time, from.Beside)

@@ -607,7 +607,7 @@ var mutants = []mutant{
 	{"the clock spends cash from its future", ledger + "/state/agenda.go",
 		`return held - u.leadOf(at.Figure()).unspent`, `return held`, []string{naive}},
 	{"the clock sees later accounts and consent", ledger + "/state/agenda.go",
-		`return present - int(u.leadOf(f).net.Low)`, `return present`, []string{naive}},
+		`return present - int(u.leadOf(f).net)`, `return present`, []string{naive}},
 	{"a trade that overtakes the clock is refused as short", ledger + "/trades/steps.go",
 		`case x.Overtaking && !t.immediate:`, `case false:`, []string{naive}},
 	{"a credit on the agenda wakes nothing", ledger + "/clock.go",

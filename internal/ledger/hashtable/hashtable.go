@@ -94,6 +94,29 @@ func (t *Map[Value]) Set(key uint64, value Value) {
 	t.setAt(t.find(key), slot[Value]{key, value})
 }
 
+// A Spot is where a key is, or would be. It is good until the map is changed.
+type Spot int
+
+// Seek is Get for a key that is about to be changed, with SetAt.
+func (t *Map[Value]) Seek(key uint64) (Value, Spot) {
+	t.makeRoom()
+	at := t.find(key)
+	return t.slots[at].value, Spot(at)
+}
+
+func (t *Map[Value]) SetAt(at Spot, key uint64, value Value) {
+	t.setAt(int(at), slot[Value]{key, value})
+}
+
+// Keys yields them in an order that differs between nodes.
+func (t *Map[Value]) Keys(yield func(uint64) bool) {
+	for i := range t.slots {
+		if !t.slots[i].isEmpty() && !yield(t.slots[i].key) {
+			return
+		}
+	}
+}
+
 // Add adds to a key's number, and returns what that was.
 func Add(t *Table, key, more uint64) (before uint64) {
 	t.makeRoom()

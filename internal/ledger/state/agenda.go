@@ -4,9 +4,7 @@ import (
 	"encoding/binary"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
-	"github.com/tidewater-clearing/tidewater/internal/invariant"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/codec"
-	"github.com/tidewater-clearing/tidewater/internal/ledger/hashtable"
 )
 
 // Instructions don't wait for the settlement clock. While it is behind, what they do is noted on its agenda, and it
@@ -53,12 +51,11 @@ func (e Event) Ref() instruction.RefKey {
 	return instruction.RefKey(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, e.Subject), uint64(e.Value)))
 }
 
-// An agenda is the events that the clock has yet to reach. The agendas of successive blocks share an array, in which a
-// block only ever writes beyond its parent's events.
+// An agenda is the events that the clock has yet to reach.
 type agenda struct {
-	Events []Event
-	// reached counts the events that have left the agenda since the ledger was opened or restored.
-	reached int
+	events tape
+	// closeOuts counts those events that are one, and bondFreezes those that freeze or thaw a bond.
+	closeOuts, bondFreezes int
 	// Pace and Yielding are the clock's, for as long as it is behind.
 	Pace     Pace
 	Yielding Yielding
@@ -93,6 +90,9 @@ const (
 	closeOutFigure
 )
 
+// kind returns one of those, or zero for a position.
+func (f Figure) kind() Figure { return f &^ (unsolicitedFigure - 1) }
+
 func (at Place) Figure() Figure {
 	return Figure(Party{at.Member, at.Account}.Word()<<AssetBits | uint64(at.Asset))
 }
@@ -103,123 +103,51 @@ func (f Figure) Place() Place {
 	return Place{Member: owner.Member, Position: Position{owner.Account, uint32(f & UnknownAsset)}}
 }
 
-// A lead is how far instructions have taken one figure ahead of the clock.
-type lead struct {
-	// net is the sum of their changes, in two's complement. For what is owed, one word would not hold it.
-	net Supply
-	// unspent is what is left of their credits, if each debit spends the latest credits before it. The position without
-	// that much is the least that it holds at any point from the clock's time to the present. So the clock may take
-	// that, without using what came later or leaving a later instruction overdrawn. Only a position has credits, and it
-	// bounds their sum.
-	unspent uint64
-	// latest is the number of the last event whose credit may have something left. Events count from 1.
-	latest int
+// Len counts the events.
+func (a *agenda) Len() int { return a.events.end - a.events.first }
+
+// Next returns the first event, which there must be.
+func (a *agenda) Next() Event { return a.events.at(a.events.first).event() }
+
+func (a *agenda) add(e Event) {
+	a.events.add(e)
+	a.count(e, 1)
 }
 
-// A credit is what is left of one event's change, and the number of the credit to the same figure before it.
-type credit struct {
-	left     uint64
-	previous int
-}
-
-// leads sums up an agenda by figure. It follows from the agenda alone, so it is made afresh when a block is undone.
-type leads struct {
-	byFigure hashtable.Map[lead]
-	// mayLead has a bit for the hash of each figure there, and for some that have left. The clock asks about four positions
-	// of each trade, nearly always in vain, and this is small enough to stay in the cache.
-	mayLead *[1 << leadBits / 64]uint64
-	// credits has an entry for each event of the agenda, and reached is as in the agenda.
-	credits []credit
-	reached int
-}
-
-const leadBits = 20
-
-func (l *leads) bitOf(f Figure) (word *uint64, bit uint64) {
-	hash := hashtable.Scramble(uint64(f)) >> (64 - leadBits)
-	return &l.mayLead[hash/64], 1 << (hash % 64)
-}
-
-func leadsOf(a agenda) leads {
-	l := leads{reached: a.reached}
-	for _, e := range a.Events {
-		l.push(e)
+func (a *agenda) count(e Event, change int) {
+	switch kind := Figure(e.Subject).kind(); {
+	case e.Kind != Changed:
+	case kind == closeOutFigure:
+		a.closeOuts += change
+	case kind == frozenBondFigure:
+		a.bondFreezes += change
 	}
-	return l
-}
-
-func (l *leads) push(e Event) {
-	l.credits = append(doubled(l.credits), credit{})
-	if e.Kind != Changed {
-		return
-	}
-	ahead := l.byFigure.Get(e.Subject)
-	if ahead.net = ahead.net.ChangedBy(e.Value); e.IsCredit() {
-		l.credits[len(l.credits)-1] = credit{uint64(e.Value), ahead.latest}
-		ahead.unspent, ahead.latest = ahead.unspent+uint64(e.Value), l.reached+len(l.credits)
-	} else {
-		l.spend(&ahead, uint64(-e.Value))
-	}
-	l.store(Figure(e.Subject), ahead)
-}
-
-func (l *leads) spend(ahead *lead, debit uint64) {
-	for debit > 0 && ahead.unspent > 0 {
-		latest := &l.credits[ahead.latest-l.reached-1]
-		spent := min(debit, latest.left)
-		debit, ahead.unspent, latest.left = debit-spent, ahead.unspent-spent, latest.left-spent
-		if latest.left == 0 {
-			ahead.latest = latest.previous
-		}
-	}
-}
-
-func (l *leads) pop(e Event) {
-	if e.Kind == Changed {
-		ahead := l.byFigure.Get(e.Subject)
-		ahead.net, ahead.unspent = ahead.net.ChangedBy(-e.Value), ahead.unspent-l.credits[0].left
-		l.store(Figure(e.Subject), ahead)
-	}
-	if l.credits, l.reached = l.credits[1:], l.reached+1; len(l.credits) == 0 {
-		if invariant.Enabled {
-			invariant.Check(l.byFigure.Len() == 0, "%d figures are ahead of a clock with no agenda", l.byFigure.Len())
-		}
-		*l = leads{reached: l.reached}
-	}
-}
-
-func (l *leads) store(f Figure, ahead lead) {
-	if ahead.net == (Supply{}) && ahead.unspent == 0 {
-		l.byFigure.Set(uint64(f), lead{})
-		return
-	}
-	if l.mayLead == nil {
-		l.mayLead = new([1 << leadBits / 64]uint64)
-	}
-	word, bit := l.bitOf(f)
-	*word |= bit
-	l.byFigure.Set(uint64(f), ahead)
 }
 
 // Note puts an event on the agenda.
-func (u *Update) Note(e Event) {
-	u.Agenda.Events = append(doubled(u.Agenda.Events), e)
-	u.leads.push(e)
-}
+func (u *Update) Note(e Event) { u.Agenda.add(e) }
 
 // Retract takes the last event off the agenda. The block must have noted it, and it must be no change.
 func (u *Update) Retract() (last Event) {
-	kept := len(u.Agenda.Events) - 1
-	last, u.Agenda.Events, u.leads.credits = u.Agenda.Events[kept], u.Agenda.Events[:kept], u.leads.credits[:kept]
-	return last
+	events := &u.Agenda.events
+	events.end--
+	u.leads.summed = min(u.leads.summed, events.end)
+	return events.at(events.end).event()
 }
 
 // PassEvent takes the first event off the agenda.
 func (u *Update) PassEvent() {
-	u.leads.pop(u.Agenda.Events[0])
-	if u.Agenda.Events, u.Agenda.reached = u.Agenda.Events[1:], u.Agenda.reached+1; len(u.Agenda.Events) == 0 {
-		u.Agenda.Events = nil
+	u.Agenda.count(u.Agenda.Next(), -1)
+	u.summedLeads().pass(&u.Agenda.events)
+	u.Agenda.events.pass()
+}
+
+// summedLeads is the way to the leads for whoever reads them.
+func (u *Update) summedLeads() *leads {
+	if u.leads.summed < u.Agenda.events.end {
+		u.leads.catchUp(&u.Agenda.events)
 	}
+	return &u.leads
 }
 
 // noteChange puts a change on the agenda if an instruction has made it ahead of the clock, and reports whether it did.
@@ -232,35 +160,38 @@ func (u *Update) noteChange(f Figure, by int64) bool {
 
 // leadOf returns how far a figure is ahead of whoever asks. Nothing is ahead of an instruction.
 func (u *Update) leadOf(f Figure) lead {
-	if !u.OnClock || u.leads.byFigure.Len() == 0 {
+	if !u.OnClock {
 		return lead{}
 	}
-	if word, bit := u.leads.bitOf(f); *word&bit == 0 {
-		return lead{}
-	}
-	return u.leads.byFigure.Get(uint64(f))
+	return u.summedLeads().of(f)
 }
 
-// ReachLead asks for the memory that a change to a position takes while the clock is behind.
-func (u *Update) ReachLead(key PositionKey) {
-	u.leads.byFigure.Prefetch(uint64(u.PlaceOf(key).Figure()))
+// reachLead asks for the memory that leadOf will take.
+func (u *Update) reachLead(p Party, asset uint32) {
+	if u.OnClock {
+		u.leads.prefetch(Place{p.Member, Position{p.Account, asset}}.Figure())
+	}
 }
 
 // Usable returns how much of what a position holds may be taken now.
 func (u *Update) Usable(at Place, held uint64) uint64 { return held - u.leadOf(at.Figure()).unspent }
 
 // AsOfNow returns a figure as it was at the time of whoever asks, given its present value.
-func (u *Update) AsOfNow(f Figure, present int) int { return present - int(u.leadOf(f).net.Low) }
+func (u *Update) AsOfNow(f Figure, present int) int { return present - int(u.leadOf(f).net) }
 
 // OwedAsOfNow is AsOfNow for what a position owes.
 func (u *Update) OwedAsOfNow(at Place, present Supply) Supply {
-	return present.Following(u.leadOf(OwedFigure|at.Figure()).net, Supply{})
+	if !u.OnClock {
+		return present
+	}
+	return present.Following(u.summedLeads().wideNet(OwedFigure|at.Figure()), Supply{})
 }
 
 func EncodeAgenda(e codec.Encoder, a agenda) {
 	e.Numbers(a.Yielding.number()<<paceBits | a.Pace.number())
-	e.Number(len(a.Events))
-	for _, event := range a.Events {
+	e.Number(a.Len())
+	for number := a.events.first; number < a.events.end; number++ {
+		event := a.events.at(number).event()
 		e.Numbers(uint64(event.Kind), event.Subject, uint64(event.Value))
 	}
 }
@@ -278,7 +209,7 @@ func DecodeAgenda(d *codec.Decoder, at *Version) (a agenda) {
 		if kind >= uint64(eventKinds) || e.IsCredit() && int(e.Subject&UnknownAsset) >= len(at.Assets.Codes) {
 			d.Fail("bad event on the agenda")
 		}
-		a.Events = append(a.Events, e)
+		a.add(e)
 	}
 	return a
 }

@@ -10,7 +10,7 @@ import (
 // isFrozen reports whether an account's or a bond's figure is 1, as of now.
 func (u *Update) isFrozen(f Figure) bool {
 	_, isNow := u.Members.Frozen.Find([1]uint64{uint64(f)})
-	return isNow != (u.leadOf(f).net != Supply{})
+	return isNow != (u.leadOf(f).net != 0)
 }
 
 // FreezeOn returns the refusal that a freeze gives a movement of a bond, or of cash if that is 0, in or out of some accounts.
@@ -110,7 +110,7 @@ func (u *Update) DeferCloseOut(member uint32) bool {
 
 // AwaitsCloseOut reports whether the clock has yet to reach one of a member's.
 func (u *Update) AwaitsCloseOut(member uint32) bool {
-	return u.leads.byFigure.Get(uint64(closeOutFigure|Figure(member))).net != Supply{}
+	return u.Agenda.closeOuts > 0 && u.summedLeads().of(closeOutFigure|Figure(member)).net != 0
 }
 
 // ClosedOut returns the index of the member whose close-out the event is, if it is one.

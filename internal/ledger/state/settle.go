@@ -44,7 +44,7 @@ func (u *Update) parties(first, second uint64) (uint32, uint32, instruction.Outc
 
 // IsSuspended reports whether the member with an index is, as of now.
 func (u *Update) IsSuspended(member uint32) bool {
-	hasChangedSince := u.OnClock && u.leadOf(suspendedFigure|Figure(member)).net != Supply{}
+	hasChangedSince := u.OnClock && u.leadOf(suspendedFigure|Figure(member)).net != 0
 	return u.Members.List[member].Suspended != hasChangedSince
 }
 

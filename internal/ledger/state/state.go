@@ -55,19 +55,19 @@ type scratch struct {
 
 // NewStore returns the store of a version that has been opened or restored.
 func NewStore(file *genesis.File, first *Version, books []*Book) *Store {
-	return &Store{Settlement: file.Settlement, Calendar: file.Calendar(), Books: books, leads: leadsOf(first.Agenda)}
+	return &Store{Settlement: file.Settlement, Calendar: file.Calendar(), Books: books, leads: noLeads(&first.Agenda.events)}
 }
 
-// Revert takes back the newest block, given its undo log and its parent's version.
-func (s *Store) Revert(undo *UndoLog, parent *Version) {
+// Revert takes back the newest block, given its undo log, its version and its parent's.
+func (s *Store) Revert(undo *UndoLog, newest, parent *Version) {
 	for member, book := range s.Books {
 		undo.Revert(uint32(member), book)
 	}
-	s.Resume(parent)
+	s.leads.revert(&newest.Agenda.events, &parent.Agenda.events)
 }
 
 // Resume says that the positions are now those of a version that is not the last block's.
-func (s *Store) Resume(at *Version) { s.leads = leadsOf(at.Agenda) }
+func (s *Store) Resume(at *Version) { s.leads = noLeads(&at.Agenda.events) }
 
 // Recycle empties an undo log that is no longer needed, and keeps its memory for a later block.
 func (s *Store) Recycle(undo *UndoLog) {

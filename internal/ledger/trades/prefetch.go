@@ -60,8 +60,6 @@ func (x *Run) reachAhead(from, to state.Party, asset uint64) {
 		f.out.low.Prefetch(from.Word()<<shortAssetBits | short)
 		f.in.low.Prefetch(from.Word()<<shortAssetBits | short)
 	}
-	x.ReachLead(state.PositionKey{Party: from, Asset: asset})
-	x.ReachLead(state.PositionKey{Party: to, Asset: asset})
 }
 
 // guessedTerms returns the hash of the mandatory terms of one side of an instruction's trade.
