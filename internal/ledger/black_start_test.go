@@ -23,13 +23,15 @@ type blackStart struct {
 	holdings []Holding
 	accounts []Account
 	night    [][]byte
+	// bought has some trades whose buyers have none of the bond before the night.
+	bought []instruction.Instruction
 }
 
 const blackStartDue, backlogRows, backlogBlocks = 1<<40 + 200_000, 300_000, 4
 
 func newBlackStart() *blackStart {
 	s := &blackStart{crowdedLedger: crowdedLedger{Market: ledgertest.NewMarket(1_000_000), now: 1 << 40}}
-	s.file = &genesis.File{Settlement: genesis.Settlement{MaxOpen: waitingTrades}, Version: genesis.NewestVersion}
+	s.file = &genesis.File{Settlement: genesis.Settlement{MaxOpen: waitingTrades, MaxPositions: genesis.MostPositions}, Version: genesis.NewestVersion}
 	s.Holdings(func(account instruction.Account, asset string, _ uint64) {
 		s.holdings, s.accounts = append(s.holdings, Holding{account, asset, 1e12}), append(s.accounts, Account{Account: account, Unsolicited: true})
 	})
@@ -71,6 +73,7 @@ func (s *blackStart) addGroup() {
 		for range 2 + s.IntN(7) {
 			add(open(in.Amount))
 		}
+		s.bought = append(s.bought, in)
 	case draw < 67:
 		first := open(0)
 		in.From = first
@@ -84,11 +87,17 @@ func (s *blackStart) addGroup() {
 	}
 }
 
-// rows has each side instruct half of the DvPs.
+// rows has each side instruct half of the DvPs. One row in a hundred is an overdraft, and one in a thousand sells what the night brings.
 func (s *blackStart) rows(count int) (bodies [][]byte) {
 	var otherSides [][]byte
 	for range count {
 		in := s.Transfer(instruction.DVP)
+		if draw := s.IntN(1000); draw == 0 {
+			bought := &s.bought[s.IntN(len(s.bought))]
+			in.From, in.ISIN, in.Quantity = bought.To, bought.ISIN, 1
+		} else if draw <= 10 {
+			in.Quantity = 1e15
+		}
 		if in.Kind == instruction.DVP && s.IntN(2) == 0 {
 			in.Kind = instruction.Receive
 			otherSides = append(otherSides, ledgertest.Body(in, nil))
