@@ -619,7 +619,7 @@ var mutants = []mutant{
 	{"a payout overtakes the clock", ledger + "/payouts/payouts.go",
 		`deferred: x.Overtaking`, `deferred: false`, []string{naive}},
 	{"an undone block's credits stay ahead of the clock", ledger + "/state/state.go",
-		`s.Resume(parent)`, ``, []string{naive}},
+		`s.leads.revert(&newest.Agenda.events, &parent.Agenda.events)`, ``, []string{naive}},
 	{"a trade that a stall passes gets no last call", ledger + "/clock.go",
 		`case call < block:`, `case call < 0:`, []string{naive}},
 	{"a group settles while one of its links names nothing", ledger + "/trades/groups.go",
