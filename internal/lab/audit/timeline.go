@@ -54,7 +54,7 @@ type life struct {
 	validator int
 	span
 	lostDisk bool
-	// voted is when the validator first said that it votes.
+	// voted is when the validator first voted, or said that it does.
 	voted millis
 	// waited is for how long the validator did not vote, although it could reach a quorum.
 	waited millis
@@ -99,6 +99,8 @@ func changesOf(faults []workload.Fault, events []record.Event, finals map[uint64
 			changes = append(changes, change{event.At, func(w *world) { w.catchUp(event.Validators) }})
 		case record.Voting:
 			changes = append(changes, change{event.At, func(w *world) { w.vote(event.Validators, event.At) }})
+		case record.Voted:
+			changes = append(changes, change{event.At, func(w *world) { w.noteFirstVote(event) }})
 		}
 	}
 	for index, fault := range faults {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/internal/devnet/workload"
+	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
 )
 
 // world goes through the faults in order, and writes the timeline.
@@ -134,7 +135,17 @@ func (w *world) vote(numbers []int, at millis) {
 	w.catchUp(numbers)
 	for _, number := range numbers {
 		if v := &w.validators[number]; v.life != nil && v.returning {
-			v.returning, v.lostDisk, v.life.voted = false, false, at
+			v.returning, v.lostDisk, v.life.voted = false, false, min(v.life.voted, at)
+		}
+	}
+}
+
+// noteFirstVote ends a life's wait for its vote, and changes nobody's share of the stake: a relay votes long before its ledger node
+// is back. The vote of a process that began before the restart was due is of an earlier life.
+func (w *world) noteFirstVote(voted record.Event) {
+	for _, number := range voted.Validators {
+		if life := w.validators[number].life; life != nil && voted.Started >= life.from {
+			life.voted = min(life.voted, voted.At)
 		}
 	}
 }
@@ -153,7 +164,7 @@ func (w *world) pass(s span) {
 	couldReturn := isQuorum(p.able) && !p.partitioned
 	for number, v := range w.validators {
 		p.attacked = p.attacked || v.attacker
-		if v.returning && v.sound() && couldReturn && w.hasStake(number) {
+		if v.returning && v.life != nil && v.life.voted == never && v.sound() && couldReturn && w.hasStake(number) {
 			v.life.waited += s.until - s.from
 		}
 	}

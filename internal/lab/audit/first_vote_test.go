@@ -1,18 +1,15 @@
 package audit
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/tidewater-clearing/tidewater/internal/devnet/workload"
 	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
-	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 // A relay gives a final height, and so the event Voting, only once its ledger node is back too.
 func TestARelayThatVotesWhileItsLedgerNodeIsBehindCountsAsVoting(t *testing.T) {
-	if openbug.Fails(t, 1527, "the audit says that it broke.*votes-again") {
-		return
-	}
 	s := newSoundRun(t)
 	s.drop(record.Voting, 66_000)
 	s.drop(record.Accused, 125_000)
@@ -20,5 +17,16 @@ func TestARelayThatVotesWhileItsLedgerNodeIsBehindCountsAsVoting(t *testing.T) {
 	s.Events = append(s.Events, record.Event{At: 66_000, Kind: record.Voted, Validators: []int{0}, Started: 60_000})
 	if broken := s.audit(t).Broken(); len(broken) > 0 {
 		t.Errorf("it has voted, but the audit says that it broke %v", broken)
+	}
+}
+
+func TestALateReportOfAVoteFromBeforeARestartDoesNotCount(t *testing.T) {
+	s := newSoundRun(t)
+	s.drop(record.Voting, 66_000)
+	s.drop(record.Accused, 125_000)
+	s.workload.Faults[5] = workload.Fault{At: 90_000, Action: workload.Heal}
+	s.Events = append(s.Events, record.Event{At: 66_000, Kind: record.Voted, Validators: []int{0}, Started: 1_000})
+	if broken := s.audit(t).Broken(); !slices.Equal(broken, []string{"votes-again"}) {
+		t.Errorf("it has not voted since its restart, and the audit says that it broke %v", broken)
 	}
 }
