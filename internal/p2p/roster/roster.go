@@ -108,9 +108,14 @@ func (e Epochs) Lacks(self stake.Index, keys []Key) bool {
 	})
 }
 
-func (e Epochs) entries(validator stake.Index) (entries []*epoch.Validator) {
-	for _, each := range e.all() {
-		if int(validator) < len(each.Validators) {
+// entries is small enough to be inlined, so that its result needs no garbage: a directory asks for every validator's.
+func (e Epochs) entries(validator stake.Index) []*epoch.Validator {
+	return e.appendEntries(make([]*epoch.Validator, 0, 3), validator)
+}
+
+func (e Epochs) appendEntries(entries []*epoch.Validator, validator stake.Index) []*epoch.Validator {
+	for _, each := range [...]*epoch.Epoch{e.Latest, e.Proposed, e.Outgoing} {
+		if each != nil && int(validator) < len(each.Validators) {
 			entries = append(entries, &each.Validators[validator])
 		}
 	}
@@ -300,9 +305,16 @@ func (r *Roster) Retired() []stake.Index { return slices.Collect(r.retired.All()
 
 // Addresses returns where a validator may be found, the likeliest first. What the chain says overrides the founders'
 // list. As in that list, the API's address is a URL.
-func (r *Roster) Addresses(validator stake.Index) (all []epoch.Addresses) {
-	founded := r.founded(validator)
-	for _, entry := range r.entries(validator) {
+func (r *Roster) Addresses(validator stake.Index) []epoch.Addresses {
+	return r.appendAddresses(nil, validator)
+}
+
+func (r *Roster) appendAddresses(all []epoch.Addresses, validator stake.Index) []epoch.Addresses {
+	founded, entries := r.founded(validator), r.entries(validator)
+	for i, entry := range entries {
+		if i > 0 && entry.Identity == entries[0].Identity {
+			continue
+		}
 		given := entry.Addresses
 		if given.API != "" {
 			given.API = "https://" + strings.TrimPrefix(given.API, "https://")
@@ -345,10 +357,8 @@ func (r *Roster) Len() int { return len(cmp.Or(r.Proposed, r.Latest).Validators)
 
 // Region returns a validator's region, which is empty if nobody has said.
 func (r *Roster) Region(validator stake.Index) string {
-	for _, each := range r.all() {
-		if each != nil && int(validator) < len(each.Validators) {
-			return cmp.Or(each.Validators[validator].Addresses.Region, r.founded(validator).Region)
-		}
+	if entries := r.entries(validator); len(entries) > 0 {
+		return cmp.Or(entries[0].Addresses.Region, r.founded(validator).Region)
 	}
 	return ""
 }
@@ -393,14 +403,17 @@ func (r *Roster) LedgerDirectory(self stake.Index, key ed25519.PrivateKey, withR
 
 func (r *Roster) directory(self stake.Index, key ed25519.PrivateKey, withRetired bool, choose func(epoch.Addresses) string) peer.Directory {
 	d := peer.Directory{Self: self, Key: key, Peers: make([]peer.Peer, r.Len()), Former: map[genesis.Key]stake.Index{}}
+	// Nearly every validator has one key and one address, so those are cut from two lists.
+	firstKeys, firstAddresses, known := make([]genesis.Key, r.Len()), make([]string, r.Len()), make([]epoch.Addresses, 0, 3)
 	for index := range d.Peers {
 		validator, listed := stake.Index(index), &d.Peers[index]
+		listed.Keys, listed.Addresses = firstKeys[index:index:index+1], firstAddresses[index:index:index+1]
 		for _, entry := range r.entries(validator) {
-			if (withRetired || r.Admits(validator)) && !slices.Contains(listed.Keys, entry.NetworkKey) {
+			if (withRetired || !r.HasRetired(validator)) && !slices.Contains(listed.Keys, entry.NetworkKey) {
 				listed.Keys = append(listed.Keys, entry.NetworkKey)
 			}
 		}
-		for _, addresses := range r.Addresses(validator) {
+		for _, addresses := range r.appendAddresses(known, validator) {
 			if address := choose(addresses); address != "" {
 				listed.Addresses = append(listed.Addresses, address)
 			}

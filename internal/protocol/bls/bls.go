@@ -176,15 +176,63 @@ func (k *Keys) VerifySums(claims []Claim) bool {
 	keys, hashes, sums := make([]keyPoint, len(claims)), make([]signaturePoint, len(claims)), make([]signaturePoint, len(claims))
 	for i, claim := range claims {
 		var known bool
-		if keys[i], known = k.sums.of(claim.Signers); !known || !decodeSum(&sums[i], claim.Sum) || !isSoundSignature(&sums[i]) {
+		if keys[i], known = k.sums.of(claim.Signers); !known || !decodeSum(&sums[i], claim.Sum) {
 			return false
 		}
-		if hashes[i] = *hashToCurve(claim.Message, signatureDomain); i > 0 {
+		hashes[i] = *hashToCurve(claim.Message, signatureDomain)
+	}
+	return verifyTogether(keys, hashes, sums)
+}
+
+// verifyTogether is verify for each key, with its own hash and signature. The keys must be in their subgroup. It overwrites the others.
+func verifyTogether(keys []keyPoint, hashes, signatures []signaturePoint) bool {
+	for i := range keys {
+		if !isSoundSignature(&signatures[i]) {
+			return false
+		}
+		if i > 0 {
 			weight := drawWeights(1)
-			hashes[i], sums[i] = *weigh(&hashes[i], weight), *weigh(&sums[i], weight)
+			hashes[i], signatures[i] = *weigh(&hashes[i], weight), *weigh(&signatures[i], weight)
 		}
 	}
-	return len(claims) > 0 && pairingsMatch(keys, hashes, addSignatures(sums))
+	return len(keys) > 0 && pairingsMatch(keys, hashes, addSignatures(signatures))
+}
+
+// A NewKey is a key with its proof of possession.
+type NewKey struct {
+	Key   PublicKey
+	Proof Sum
+	// Consent is nil unless the key is to replace another.
+	Consent *Consent
+}
+
+// A Consent is a signature by the sum of a new key and the one that it replaces, which must have passed VerifyProof before.
+type Consent struct {
+	Replaced  PublicKey
+	Message   []byte
+	Signature Signature
+}
+
+// VerifyNewKeys reports whether every proof and every consent is sound. They share one pairing check, as in VerifySums.
+func VerifyNewKeys(all []NewKey) bool {
+	keys, hashes, signatures := make([]keyPoint, 0, 2*len(all)), make([]signaturePoint, 0, 2*len(all)), make([]signaturePoint, 0, 2*len(all))
+	for _, each := range all {
+		var key, replaced keyPoint
+		var proof signaturePoint
+		if !decodeKey(&key, each.Key) || !isSoundKey(&key) || !decodeSum(&proof, each.Proof) {
+			return false
+		}
+		keys, hashes, signatures = append(keys, key), append(hashes, *hashToCurve(each.Key[:], proofDomain)), append(signatures, proof)
+		if consent := each.Consent; consent != nil {
+			signature, isPoint := decode([]Signature{consent.Signature})
+			if !isPoint || !decodeKey(&replaced, consent.Replaced) {
+				return false
+			}
+			keys = append(keys, addKeys([]*keyPoint{&replaced, &key}))
+			hashes, signatures = append(hashes, *hashToCurve(consent.Message, signatureDomain)), append(signatures, signature...)
+		}
+	}
+	return verifyTogether(keys, hashes, signatures)
 }
 
 func drawWeights(count int) []byte {

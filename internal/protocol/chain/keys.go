@@ -31,6 +31,8 @@ type Scheme interface {
 	VerifyProof(key bls.PublicKey, proof bls.Sum) error
 	// Verify checks a signature in an amendment, which is by one key or by the sum of two.
 	Verify(message []byte, signature bls.Signature, key bls.PublicKey, second ...bls.PublicKey) bool
+	// Foresee says that VerifyProof and Verify are about to be asked of these. It changes none of their answers, but may make them cheaper.
+	Foresee(keys []bls.NewKey)
 }
 
 // VerifyWithKeys does the work of Scheme.Verify by way of Scheme.Keys.
@@ -62,7 +64,7 @@ func (s *blsScheme) Keys(keys []bls.PublicKey, second map[uint32]bls.PublicKey) 
 func (*blsScheme) Join(a, b bls.Signature) bls.Signature { return bls.Join(a, b) }
 
 func (s *blsScheme) VerifyProof(key bls.PublicKey, proof bls.Sum) (err error) {
-	s.passed.once(slices.Concat([]byte{0}, key[:], proof[:]), func() bool {
+	s.passed.once(proofInputs(key, proof), func() bool {
 		err = key.VerifyProof(proof)
 		return err == nil
 	})
@@ -70,11 +72,39 @@ func (s *blsScheme) VerifyProof(key bls.PublicKey, proof bls.Sum) (err error) {
 }
 
 func (s *blsScheme) Verify(message []byte, signature bls.Signature, key bls.PublicKey, second ...bls.PublicKey) bool {
+	return s.passed.once(signatureInputs(message, signature, key, second...), func() bool { return VerifyWithKeys(s, message, signature, key, second...) })
+}
+
+// Foresee checks together all that have not passed yet. If any is false it remembers nothing, and each is checked in its turn.
+func (s *blsScheme) Foresee(keys []bls.NewKey) {
+	var unknown []bls.NewKey
+	var inputs [][]byte
+	for _, each := range keys {
+		own := [][]byte{proofInputs(each.Key, each.Proof)}
+		if consent := each.Consent; consent != nil {
+			own = append(own, signatureInputs(consent.Message, consent.Signature, consent.Replaced, each.Key))
+		}
+		if own = slices.DeleteFunc(own, s.passed.has); len(own) > 0 {
+			unknown, inputs = append(unknown, each), append(inputs, own...)
+		}
+	}
+	if len(inputs) > 1 && bls.VerifyNewKeys(unknown) {
+		for _, each := range inputs {
+			s.passed.add(each)
+		}
+	}
+}
+
+func proofInputs(key bls.PublicKey, proof bls.Sum) []byte {
+	return slices.Concat([]byte{0}, key[:], proof[:])
+}
+
+func signatureInputs(message []byte, signature bls.Signature, key bls.PublicKey, second ...bls.PublicKey) []byte {
 	inputs := slices.Concat([]byte{byte(1 + len(second))}, signature[:], key[:])
 	for _, key := range second {
 		inputs = append(inputs, key[:]...)
 	}
-	return s.passed.once(append(inputs, message...), func() bool { return VerifyWithKeys(s, message, signature, key, second...) })
+	return append(inputs, message...)
 }
 
 // A Keyring holds a validator's vote keys: one at first, and more as it replaces them.

@@ -19,18 +19,30 @@ type passedChecks struct {
 // once makes a check, unless one with the same inputs has passed. The inputs must include everything that the check
 // depends on.
 func (p *passedChecks) once(inputs []byte, check func() bool) bool {
+	if p.has(inputs) {
+		return true
+	}
+	passed := check()
+	if passed {
+		p.add(inputs)
+	}
+	return passed
+}
+
+func (p *passedChecks) has(inputs []byte) bool {
 	digest := Hash(sha256.Sum256(inputs))
 	p.mutex.Lock()
+	defer p.mutex.Unlock()
 	_, passed := p.digests[digest]
-	p.mutex.Unlock()
-	if passed || !check() {
-		return passed
-	}
+	return passed
+}
+
+func (p *passedChecks) add(inputs []byte) {
+	digest := Hash(sha256.Sum256(inputs))
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.digests == nil || len(p.digests) == keptChecks {
 		p.digests = map[Hash]struct{}{}
 	}
 	p.digests[digest] = struct{}{}
-	return true
 }

@@ -47,3 +47,59 @@ func TestACheckThatPassedVouchesForNoOther(t *testing.T) {
 		}
 	}
 }
+
+func newKeys(count int) (all []bls.NewKey) {
+	for i := range byte(count) {
+		old, next, message := bls.NewSecretKey([32]byte{1, i}), bls.NewSecretKey([32]byte{2, i}), []byte{i}
+		consent := &bls.Consent{Replaced: old.Public(), Message: message, Signature: bls.Join(old.Sign(message), next.Sign(message))}
+		all = append(all, bls.NewKey{Key: next.Public(), Proof: next.Prove(), Consent: consent})
+	}
+	return all
+}
+
+func verdicts(scheme Scheme, keys []bls.NewKey) (all []bool) {
+	for _, each := range keys {
+		all = append(all, scheme.VerifyProof(each.Key, each.Proof) == nil, scheme.Verify(each.Consent.Message, each.Consent.Signature, each.Consent.Replaced, each.Key))
+	}
+	return all
+}
+
+func TestSoundKeysThatWereForeseenNeedNoChecksOfTheirOwn(t *testing.T) {
+	scheme, keys := BLS().(*blsScheme), newKeys(4)
+	scheme.Foresee(keys)
+	foreseen := len(scheme.passed.digests)
+	if slices.Contains(verdicts(scheme, keys), false) || foreseen != 2*len(keys) || len(scheme.passed.digests) != foreseen {
+		t.Errorf("%d checks were foreseen, of %d", foreseen, len(scheme.passed.digests))
+	}
+}
+
+// Swapped signatures leave the plain sum of all as it was.
+func TestForeseeingChangesNoVerdict(t *testing.T) {
+	const compressed, infinity, negated = 0x80, 0x40, 0x20
+	for name, spoil := range map[string]func(a, b *bls.NewKey){
+		"swapped proofs": func(a, b *bls.NewKey) { a.Proof, b.Proof = b.Proof, a.Proof },
+		"swapped consents": func(a, b *bls.NewKey) {
+			a.Consent.Signature, b.Consent.Signature = b.Consent.Signature, a.Consent.Signature
+		},
+		"another old key": func(a, b *bls.NewKey) { a.Consent.Replaced = b.Consent.Replaced },
+		"another message": func(a, b *bls.NewKey) { a.Consent.Message = b.Consent.Message },
+		"no point":        func(a, _ *bls.NewKey) { a.Consent.Signature[95] ^= 1 },
+		"no key":          func(a, _ *bls.NewKey) { a.Key = bls.PublicKey{} },
+		"the identity": func(a, _ *bls.NewKey) {
+			a.Key, a.Proof = bls.PublicKey{compressed | infinity}, bls.Sum{compressed | infinity}
+		},
+		"keys that cancel": func(a, _ *bls.NewKey) {
+			a.Consent.Replaced, a.Consent.Signature = a.Key, bls.Signature{infinity}
+			a.Consent.Replaced[0] ^= negated
+		},
+	} {
+		for place := range 3 {
+			keys, foreseeing := newKeys(3), BLS()
+			spoil(&keys[place], &keys[(place+1)%3])
+			foreseeing.Foresee(keys)
+			if got, want := verdicts(foreseeing, keys), verdicts(BLS(), keys); !slices.Equal(got, want) || !slices.Contains(want, false) {
+				t.Errorf("%s at %d: %v, and one by one %v", name, place, got, want)
+			}
+		}
+	}
+}

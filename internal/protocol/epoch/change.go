@@ -108,10 +108,39 @@ func (a *Amendment) possessions() (all []Possession) {
 	return all
 }
 
-// Apply makes every check of a change, and returns the epoch that it makes. Checking a new vote key takes some
-// milliseconds, so a large change takes seconds.
+// Apply makes every check of a change, and returns the epoch that it makes. Checking a new vote key takes a
+// millisecond or more, so a large change takes seconds.
 func (e *Epoch) Apply(scheme chain.Scheme, change *Change) (*Epoch, error) {
+	e.foresee(scheme, change, true)
 	return e.amend(scheme, change, (*Draft).Add)
+}
+
+// prove is like Apply, for a change that comes with a handover: see Draft.prove.
+func (e *Epoch) prove(scheme chain.Scheme, change *Change) (*Epoch, error) {
+	e.foresee(scheme, change, false)
+	return e.amend(scheme, change, (*Draft).prove)
+}
+
+// mostForeseen is the most vote keys that a ledger puts in a change. Any larger change is checked key by key, and so only as
+// far as its first fault.
+const mostForeseen = 32
+
+// foresee lets the scheme check a change's new keys together, which takes less than half as long. Every validator checks a change
+// at the same moment, and while many keys are replaced that is most of what a leaf does.
+func (e *Epoch) foresee(scheme chain.Scheme, change *Change, withConsents bool) {
+	var keys []bls.NewKey
+	for _, amendment := range change.Amendments {
+		var consent *bls.Consent
+		if terms, rotates := amendment.Terms.(*RotateKeys); rotates && withConsents && int(terms.Validator) < len(e.Validators) {
+			consent = &bls.Consent{Replaced: e.Validators[terms.Validator].VoteKey, Message: amendment.message(e.Chain), Signature: amendment.Consent}
+		}
+		for _, each := range amendment.possessions() {
+			keys = append(keys, bls.NewKey{Key: each.Key, Proof: each.Proof, Consent: consent})
+		}
+	}
+	if change.Base == e.ID && len(keys) <= mostForeseen {
+		scheme.Foresee(keys)
+	}
 }
 
 // Redo is like Apply, but skips the signatures and proofs of possession. It is for a change that has passed Apply

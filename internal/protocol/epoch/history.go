@@ -335,7 +335,7 @@ func (h *History) verify(handover *Handover, last *entry, proposed *proposal) (n
 	if proposed != nil && proposed.epoch.ID == handover.Change.Hash() {
 		next = proposed.epoch
 	} else {
-		next, err = last.epoch.amend(h.scheme, handover.Change, (*Draft).prove)
+		next, err = last.epoch.prove(h.scheme, handover.Change)
 	}
 	if err != nil {
 		return nil, err
