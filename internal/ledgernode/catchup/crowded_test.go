@@ -49,9 +49,6 @@ func TestACrowdedArchiveRepairsSmallBlocksAsFastAsAChainOfShortOnesGrows(t *test
 
 // Its peer answers at once, and every answer is sound.
 func TestAStarvedRelayKeepsToTheCheckpointThatItIsFetching(t *testing.T) {
-	if openbug.Fails(t, 1519, "gives its checkpoint up, and turns to a whole one") {
-		return
-	}
 	c := newCluster(t, 4, keeping)
 	returning := c.nodes[3]
 	c.follow(21, returning)

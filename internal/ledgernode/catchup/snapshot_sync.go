@@ -63,12 +63,21 @@ type snapshotSync struct {
 	// underWay counts the answers that have been asked for or are being staged, plus one while findWantedPieces is at
 	// work.
 	underWay int
+	// jobs counts those of them that have a job of the Ledger lane.
+	jobs int
 	// listed says that wanted has been worked out. A failed import clears it, so that damaged pieces are fetched again.
 	listed bool
 }
 
+// hasWorkInHand reports whether this relay has yet to list the pieces, or to check or stage some. It is then itself that is slow, and
+// another checkpoint would take it longer still. A lie is no progress, so it puts off giving up only until it has been checked.
+func (s *snapshotSync) hasWorkInHand() bool {
+	return s.jobs > 0 || slices.ContainsFunc(s.requests, func(r *request) bool { return !r.ended && r.checking > 0 })
+}
+
 func (s *syncSession) advanceSnapshotSync(now time.Time) {
-	snapshot, stuck := s.snapshot, !s.working && now.Sub(s.progressAt) >= stuckAfter
+	snapshot := s.snapshot
+	stuck := !s.working && now.Sub(s.progressAt) >= stuckAfter && (snapshot == nil || !snapshot.hasWorkInHand())
 	switch {
 	case snapshot == nil:
 		s.considerSnapshotSync(now, stuck)
@@ -245,12 +254,14 @@ func (s *syncSession) findWantedPieces(snapshot *snapshotSync) {
 	whole := s.whole
 	s.noPieces = false
 	snapshot.underWay++
+	snapshot.jobs++
 	s.start(job.Ledger, answerCost, func() error {
 		err := s.Store.WantPieces(snapshot.manifest.Pieces)
 		errand = s.Replica.ErrandFor(snapshot.manifest, whole)
 		return err
 	}, func(now time.Time) {
 		snapshot.underWay--
+		snapshot.jobs--
 		wanted := inAnswers(snapshot.manifest, errand.Lacking)
 		s.fetcher.random.Shuffle(len(wanted), func(a, b int) { wanted[a], wanted[b] = wanted[b], wanted[a] })
 		snapshot.wanted, snapshot.listed, s.progressAt = wanted, true, now
@@ -309,6 +320,7 @@ func requestPieces(hashes []chain.Hash, accept func(pieces [][]byte)) *request {
 }
 
 func (s *syncSession) stage(snapshot *snapshotSync, indexes []int, pieces [][]byte) {
+	snapshot.jobs++
 	s.start(job.Ledger, answerCost, func() (err error) {
 		for i := 0; i < len(pieces) && err == nil; i++ {
 			err = s.Store.PutPackedPiece(snapshot.manifest.Pieces[indexes[i]], pieces[i])
@@ -316,6 +328,7 @@ func (s *syncSession) stage(snapshot *snapshotSync, indexes []int, pieces [][]by
 		return err
 	}, func(now time.Time) {
 		snapshot.underWay--
+		snapshot.jobs--
 		s.progressAt = now
 		for _, index := range indexes {
 			if s.snapshot == snapshot {
