@@ -261,6 +261,7 @@ func (n *Node) applied(now time.Time, final Final) {
 	if !chain.IsClosing(final.Height) {
 		n.drought.Note(n.config.History.First().IsEmergency(final.Iteration), now)
 	}
+	n.notePace(now, &final.Header)
 	n.steps.Finish(n.config.Log, &final.Header, timeline.Stored, now)
 	n.setFinal(final.FinalBlock, final.Finality.Results())
 	n.pool.Final(now, final.Block)

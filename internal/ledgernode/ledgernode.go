@@ -11,6 +11,7 @@
 //	follower      which blocks to execute and which are final; answers to the validator's questions
 //	executor      moving the ledger along, one job at a time
 //	lagging       turning to catch-up when the follower is too far behind
+//	chores        putting off what no block waits for, while blocks are late
 //	alarm         halting when a ratified block is false
 //	membership    who is who, as the validator tells it; retired archives
 //	status        whether it is current enough to answer desks
@@ -144,8 +145,9 @@ type Node struct {
 	executor
 	lagging
 	currency
-	pings pings
-	steps timeline.Timeline
+	pings  pings
+	chores choresPause
+	steps  timeline.Timeline
 
 	// now is the time of the last message or job. It is kept for channel.Ban, which is not given the time.
 	now time.Time
@@ -398,6 +400,7 @@ func (n *Node) Tick(now time.Time) {
 	if n.halted() {
 		return
 	}
+	n.reviewChores(now)
 	if timer.HasPassed(n.poolDeadline(), now) {
 		n.pool.Tick(now)
 	}
@@ -405,12 +408,6 @@ func (n *Node) Tick(now time.Time) {
 		n.catchUp.Tick(now)
 	}
 	n.settle(now)
-}
-
-// SlowDown says how many times longer this node's work takes than it would with cores to itself.
-func (n *Node) SlowDown(factor float64) {
-	n.catchUp.SlowDown(factor)
-	n.replica.SlowDown(factor)
 }
 
 // Deadline returns when the node next needs a Tick, or zero if it never will. Any call or job may change it.

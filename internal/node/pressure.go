@@ -17,7 +17,9 @@ func (p *peerNode) watchPressure(ctx context.Context, each func(pressure.Reading
 	for wasShort := false; p.OwnsProcess && sleep(ctx, timer.UntilNext(pressure.Interval, time.Now())); {
 		p.pressure.Update(pressure.OwnUsage(), p.transport.Congestion())
 		reading := p.pressure.Reading()
-		each(reading)
+		if reading.Running > 0 { // The first has nothing to go by.
+			each(reading)
+		}
 		shortage := reading.Shortage()
 		if shortage != "" && !wasShort {
 			p.log.Warn("this machine is too small for its work", "shortage", shortage)

@@ -35,6 +35,8 @@ type Config struct {
 type Log struct {
 	config Config
 	shelf  store.Shelf
+	// keptHeights is the store's.
+	keptHeights uint64
 
 	mutex sync.Mutex
 	// segments are in order, and don't overlap. The slice is replaced and never changed, so a reader may keep it.
@@ -49,6 +51,8 @@ type Log struct {
 	final, oldest uint64
 	// heldUp has, by a hole's start, the final height at which its next block could not be read.
 	heldUp map[uint64]uint64
+	// isPutOff is as PutOffMending has said, and isMissed is set once a reader has met a hole since then.
+	isPutOff, isMissed bool
 	// damaged are files to remove.
 	damaged []span
 	older   reliance
@@ -74,7 +78,7 @@ func Open(config Config) (*Log, error) {
 	// A draft that is lost can be made again only while the store has its first block.
 	kept := cmp.Or(config.Store.KeptHeights(), 2*segmentHeights)
 	config.SegmentHeights = cmp.Or(config.SegmentHeights, min(segmentHeights, kept/2+1))
-	l := &Log{config: config, shelf: shelf, oldest: config.Oldest(), heldUp: map[uint64]uint64{}, mending: map[uint64]*draft{}, subtrees: map[memberSubtree]merkle.Hash{}}
+	l := &Log{config: config, shelf: shelf, keptHeights: config.Store.KeptHeights(), oldest: config.Oldest(), heldUp: map[uint64]uint64{}, mending: map[uint64]*draft{}, subtrees: map[memberSubtree]merkle.Hash{}}
 	for _, name := range names {
 		if s, valid := parseName(name); valid && s.after >= l.end() {
 			l.segments = append(l.segments, segment{span: s})

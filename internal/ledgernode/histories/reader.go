@@ -41,6 +41,7 @@ func (l *Log) Read(member int, head history.Head, from history.Cursor, detail hi
 	}
 	r := l.newReader(member)
 	defer r.close()
+	defer func() { l.noteFailure(err) }()
 	r.withLeaves = detail != history.Keys
 	if proof.Before, err = r.seek(from); err != nil {
 		return proof, err

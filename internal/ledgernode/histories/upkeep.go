@@ -29,7 +29,27 @@ func (l *Log) HasHoles() bool {
 // isWorthTrying has a hole whose next block is being repaired tried once for each final height.
 func (l *Log) isWorthTrying(hole span) bool {
 	at, heldUp := l.heldUp[hole.after]
-	return !heldUp || at != l.final
+	return (!heldUp || at != l.final) && !l.mayWait(hole)
+}
+
+// PutOffMending leaves holes as they are, until it is called with false or a reader lacks an entry.
+func (l *Log) PutOffMending(putOff bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.isMissed, l.isPutOff = l.isMissed && l.isPutOff, putOff
+}
+
+// mayWait is false for a hole whose first block may soon be pruned, since it could never be filled after that.
+func (l *Log) mayWait(hole span) bool {
+	return l.isPutOff && !l.isMissed && (l.keptHeights == 0 || l.final < hole.after+l.keptHeights/2)
+}
+
+func (l *Log) noteFailure(ofRead error) {
+	if errors.Is(ofRead, store.ErrMissing) {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		l.isMissed = true
+	}
 }
 
 // Upkeep does one step of the log's work on the disk: it removes damaged files, and then writes a full segment, or fills

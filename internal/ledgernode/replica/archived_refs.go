@@ -18,8 +18,11 @@ import (
 // archivingLag is how many blocks wait to be indexed together.
 const archivingLag = 4
 
-// On a machine that is so many times slower for being crowded, the index pauses for so many heights after a full step of old blocks.
-const crowded, crowdedPause = 1.5, 16
+// Crowded is the slowdown from which a machine counts as crowded.
+const Crowded = 1.5
+
+// On such a machine the index pauses for so many heights after a full step of old blocks.
+const crowdedPause = 16
 
 // One step of indexing reads this many blocks, or stops once it has this many entries.
 const blocksPerStep, entriesPerStep = 256, 8192
@@ -86,7 +89,7 @@ func (r *Replica) oldestIndexable() uint64 {
 }
 
 // SlowDown says how many times longer the node's work takes than it would with cores to itself.
-func (r *Replica) SlowDown(factor float64) { r.archived.isCrowded.Store(factor >= crowded) }
+func (r *Replica) SlowDown(factor float64) { r.archived.isCrowded.Store(factor >= Crowded) }
 
 // startArchiving starts the index's next job if one is due, and goes on until none is.
 func (r *Replica) startArchiving(jobs job.Runner) {
@@ -97,6 +100,8 @@ func (r *Replica) startArchiving(jobs job.Runner) {
 	work := index.Compact
 	if store.IsGap(index.Err()) {
 		work = r.mendIndex
+	} else if r.mayRefsWait() && progress.queue.hasRoom() {
+		return
 	} else if !index.CompactionDue() {
 		if work = r.archiveSomeRefs; !r.archivingDue() {
 			return

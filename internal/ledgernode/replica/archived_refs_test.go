@@ -56,7 +56,7 @@ func TestACrowdedArchiveReadsOldBlocksForItsIndexOnlyNowAndThen(t *testing.T) {
 		must.Do(v.disk.Remove("data/archived-refs/" + name))
 	}
 	v.start()
-	v.SlowDown(crowded)
+	v.SlowDown(Crowded)
 	v.archived.readAt.Store(v.Final().Height)
 	if v.lead(crowdedPause - 1); v.archivedHeight() > 0 {
 		t.Errorf("it has read %d blocks without a pause", v.archivedHeight())
@@ -77,7 +77,7 @@ func TestACrowdedArchivePausesByTheRefsThatItReadsAndNotByTheHeights(t *testing.
 			must.Do(v.disk.Remove("data/archived-refs/" + name))
 		}
 		v.start()
-		v.SlowDown(crowded)
+		v.SlowDown(Crowded)
 		v.archived.readSince = readBefore
 		must.Do(v.upkeep())
 		if pauses := v.archivedHeight() < v.Final().Height; pauses != (readBefore > 0) {

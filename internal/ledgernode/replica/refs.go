@@ -76,8 +76,9 @@ func (r *Replica) newestLeaves(view *view, name refs.Name, askBucket bool) iter.
 		if step.Height > r.network.Origin.Height && !yield(Place{step.Height, int(step.Leaf), true}, body) {
 			return
 		}
+		isFound := step.Height > 0
 		for place, leaf := range r.indexedLeaves(view, name, askBucket && step.Height == 0) {
-			if !leaf.Outcome.Ended() { // An open instruction is kept under its sender's ref, and this may be a cosigner's.
+			if isFound = true; !leaf.Outcome.Ended() { // An open instruction is kept under its sender's ref, and this may be a cosigner's.
 				key := instruction.KeyOfRef(instruction.NameOf(leaf.Body))
 				if body, step := view.refs.Open(key); key != name.Key && bytes.Equal(body, leaf.Body) && !yield(Place{step.Height, int(step.Leaf), true}, body) {
 					return
@@ -87,6 +88,9 @@ func (r *Replica) newestLeaves(view *view, name refs.Name, askBucket bool) iter.
 			if !yield(place, leaf.Body) || r.store.Offloaded() > 0 { // A second use is too rare to ask the bucket for.
 				return
 			}
+		}
+		if askBucket && !isFound {
+			r.missedRef.Store(new(name.Key))
 		}
 	}
 }

@@ -32,6 +32,13 @@ func (q *refsQueue) add(height uint64, refs []ledger.Ref) {
 	}
 }
 
+// hasRoom reports whether the index can wait for a few more large blocks, without losing any from the queue.
+func (q *refsQueue) hasRoom() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.count < maxQueuedRefs/2 && len(q.blocks) < maxQueuedBlocks/2
+}
+
 func (q *refsQueue) dropFirst() {
 	q.count, q.blocks[0] = q.count-len(q.blocks[0]), nil
 	q.first, q.blocks = q.first+1, q.blocks[1:]
