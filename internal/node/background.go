@@ -12,9 +12,9 @@ import (
 // No job goes lower: the chain may be waiting for a node that catches up, and other work on the machine would starve it.
 const ledgerNiceness, backgroundNiceness = 2, 8
 
-// startNiceness is for a validator's reading of its files, which takes 40 ms with a table of 2,000, or 180 on an empty disk. Beside a
-// program that fills every core, that becomes 1 s, or 4.
-const startNiceness = 14
+// startNiceness is for a validator's reading of its files, which takes 40 ms with a table of 2,000, or 180 on an empty disk. The chain
+// may be waiting for it, so it stands back only a little: see journal/returns-on-full-machines.md.
+const startNiceness = 4
 
 // cores is how many the process may use at once.
 var cores = runtime.GOMAXPROCS(0)
@@ -27,11 +27,13 @@ func favourBlocksInFlight() *background {
 	const usualBackgroundJobs = 2
 	lowerPriority(ledgerNiceness)
 	runtime.GOMAXPROCS(cores + usualBackgroundJobs)
-	return new(background)
+	return &background{niceness: backgroundNiceness}
 }
 
 // background runs work on threads of a lower priority. It keeps them, since a thread can't get its priority back.
 type background struct {
+	niceness int
+
 	mutex sync.Mutex
 	idle  []chan func()
 }
@@ -58,18 +60,18 @@ func (b *background) take() (thread chan func()) {
 		return thread
 	}
 	thread = make(chan func())
-	go serveInBackground(thread, make(chan struct{}))
+	go b.serve(thread, make(chan struct{}))
 	return thread
 }
 
-// serveInBackground closes locked once it has a thread, which ends with it.
-func serveInBackground(thread <-chan func(), locked chan struct{}) {
+// serve closes locked once it has a thread, which ends with it.
+func (b *background) serve(thread <-chan func(), locked chan struct{}) {
 	runtime.LockOSThread()
 	close(locked)
-	if !lowerOwnPriority(backgroundNiceness) {
+	if !lowerOwnPriority(b.niceness) {
 		defer runtime.UnlockOSThread()
 		locked = make(chan struct{})
-		go serveInBackground(thread, locked)
+		go b.serve(thread, locked)
 		<-locked
 		return
 	}

@@ -18,7 +18,7 @@ func TestTimersHaveMoreSlackThanTheKernelGives(t *testing.T) {
 
 func TestOnlyBackgroundJobsRunAtALowerPriority(t *testing.T) {
 	ended := make(chan error)
-	all := lanes{background: new(background), finish: func(_ job.Job, err error) { ended <- err }}
+	all := lanes{background: &background{niceness: backgroundNiceness}, finish: func(_ job.Job, err error) { ended <- err }}
 	defer all.stop()
 	for round := range 20 {
 		isBackground, niceness := round%2 == 1, 0

@@ -67,7 +67,7 @@ func runValidator(ctx context.Context, options Options, self stake.Index) error 
 }
 
 // startUpQuietly is startUp on a thread of low priority, with few collections of garbage. When 20 validators start on
-// one small machine, they then take little from those that are voting there. After a stall nobody is, and they lose nothing.
+// one small machine, they then take less from those that are voting there. After a stall nobody is, and they lose nothing.
 // Whatever follows runs at the usual priority, since a validator that stood back would be the last to learn that it is needed.
 func (v *validator) startUpQuietly(steps ...func() error) error {
 	const startPercent = 300 // Go then collects from 12 MB on.
@@ -77,12 +77,9 @@ func (v *validator) startUpQuietly(steps ...func() error) error {
 	if os.Getenv("GOGC") == "" {
 		defer debug.SetGCPercent(debug.SetGCPercent(startPercent))
 	}
-	var quiet background
+	quiet := background{niceness: startNiceness}
 	defer quiet.stop()
-	return quiet.run(func() error {
-		lowerOwnPriority(startNiceness)
-		return startUp(steps...)
-	})
+	return quiet.run(func() error { return startUp(steps...) })
 }
 
 // hasLargeGenesis reports whether a start is dear enough to be worth a low priority, as it is from about a thousand

@@ -117,8 +117,8 @@ type syncSession struct {
 	*Service
 	began time.Time
 	from  uint64
-	// wasLive says that the ledger was only seconds behind as the session began.
-	wasLive bool
+	// wasNear says that the ledger was at most shortAbsence behind as the session began.
+	wasNear bool
 	// goal is the highest height known to be final.
 	goal uint64
 	// progressAt is when a block or a piece that was next in line last arrived.
@@ -179,7 +179,7 @@ func (s *Service) Follow(now time.Time, network *chain.Network, relays []stake.I
 func (s *Service) Reach(now time.Time, height uint64) {
 	if s.session == nil && height > s.height() {
 		s.session = &syncSession{Service: s, began: now, from: s.height(), progressAt: now, blocks: newBlocks(s.height() + 1)}
-		s.session.wasLive = now.Sub(time.UnixMilli(int64(s.Replica.Final().Time))).Abs() < usualReturn
+		s.session.wasNear = now.Sub(time.UnixMilli(int64(s.Replica.Final().Time))).Abs() < shortAbsence
 		s.Logger.Info("catching up", "from", s.height(), "to", height)
 		s.server.behind.Store(true)
 		s.fetcher.replies = replyCount{}
@@ -200,10 +200,10 @@ func (s *Service) Active() bool { return s.session != nil }
 
 // IsPressing reports whether catching up should go at the usual priority. A snapshot sync should, since it is little work,
 // and each second that it takes leaves another to replay. So should a return that has taken longer than usual, and a node that has
-// only fallen behind: with a quarter of its share of a core it would fall further.
+// only fallen behind, or been restarted: with a quarter of its share of a core it would fall further.
 func (s *Service) IsPressing() bool {
 	session := s.session
-	return session != nil && (session.wasLive || session.snapshot != nil && !session.snapshot.errand.Whole || session.progressAt.Sub(session.began) >= usualReturn)
+	return session != nil && (session.wasNear || session.snapshot != nil && !session.snapshot.errand.Whole || session.progressAt.Sub(session.began) >= usualReturn)
 }
 
 // IsSkipping reports whether the changes up to a checkpoint are on their way. To execute a block meanwhile would only hold them up.

@@ -201,8 +201,8 @@ func (s *syncSession) weigh(now time.Time, snapshot *snapshotSync, manifest *rep
 	s.skipTo(now, manifest.Height+1)
 	s.checkDescent(now)
 	s.findWantedPieces(snapshot)
-	if !errand.Whole {
-		s.start(job.Upkeep, 0, func() error { s.Replica.PrepareImport(); return nil }, func(time.Time) {})
+	if !errand.Whole { // The import waits for this, so it is no chore.
+		s.start(job.Ledger, 0, func() error { s.Replica.PrepareImport(); return nil }, func(time.Time) {})
 	}
 }
 

@@ -107,9 +107,9 @@ func TestANodeThatHasOnlyFallenBehindKeepsItsPriority(t *testing.T) {
 	c := newCluster(t, 4, keeping)
 	c.follow(5, c.nodes...)
 	dated := time.UnixMilli(int64(c.finals[4].Time))
-	for i, behind := range []time.Duration{2 * time.Second, 25 * time.Second} {
-		if c.nodes[i].Reach(dated.Add(behind), 7); c.nodes[i].IsPressing() != (i == 0) {
-			t.Errorf("%v behind, it is pressing: %v", behind, i != 0)
+	for i, behind := range []time.Duration{2 * time.Second, 12 * time.Second, 25 * time.Second} {
+		if c.nodes[i].Reach(dated.Add(behind), 7); c.nodes[i].IsPressing() != (i < 2) {
+			t.Errorf("%v behind, it is pressing: %v", behind, i >= 2)
 		}
 	}
 }

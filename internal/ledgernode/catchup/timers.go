@@ -33,6 +33,8 @@ const (
 	newestPatience = 2 * time.Second
 	// usualReturn is how long catching up takes at most, unless the machine has no time to spare.
 	usualReturn = 6 * time.Second
+	// shortAbsence is how far behind a ledger is after a mere restart on a full machine. To replay that is less work than to open it was.
+	shortAbsence = 16 * time.Second
 	// doubtPatience is how long a long proof waits for a shorter one.
 	doubtPatience = 2 * time.Second
 	// descentPatience is how long a checkpoint waits for a block that a peer claims to have, and that nobody sends.

@@ -8,16 +8,12 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
-	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 // The chain may be waiting for this validator, and the kernel gives a thread of niceness 14 a 23rd of a busy neighbour's time.
 func TestAStartRunsAtNoLowerAPriorityThanBackgroundJobs(t *testing.T) {
 	if usualNiceness+backgroundNiceness >= 19 {
 		t.Skip("the test itself has too low a priority to tell the two apart")
-	}
-	if openbug.Fails(t, 1519, "it starts at a niceness of") {
-		return
 	}
 	v, niceness := new(validator), 0
 	v.OwnsProcess, v.Home.Paths.Genesis = true, filepath.Join(t.TempDir(), "genesis.json")
