@@ -62,7 +62,7 @@ func (r *result) read(in folders) error {
 			attackers = append(attackers, fault.Validators...)
 		}
 	}
-	r.findStragglers(recorded.Observations, append(retired(recorded), attackers...))
+	r.findStragglers(recorded.Observations, played.LastRow(), append(retired(recorded), attackers...))
 	return r.readLogs(in.data, attackers)
 }
 
@@ -79,9 +79,10 @@ func retired(recorded *record.Record) (validators []int) {
 	return validators
 }
 
-func (r *result) findStragglers(observations []record.Observation, excused []int) {
+// findStragglers takes the run to have lasted until its last row at least, since a network that is wholly frozen reports nothing.
+func (r *result) findStragglers(observations []record.Observation, lastRow workload.Millis, excused []int) {
 	reached := make([]uint64, r.Validators)
-	var end workload.Millis
+	end, isMoving := lastRow, false
 	var due uint64
 	for _, seen := range observations {
 		end = max(end, seen.At)
@@ -93,10 +94,12 @@ func (r *result) findStragglers(observations []record.Observation, excused []int
 		reached[seen.Validator] = max(reached[seen.Validator], seen.Height)
 		if seen.At+maxTrail < end {
 			due = max(due, seen.Height)
+		} else {
+			isMoving = true
 		}
 	}
 	for validator, height := range reached {
-		if height < due && !slices.Contains(excused, validator) {
+		if (height < due || !isMoving) && !slices.Contains(excused, validator) {
 			r.stragglers = append(r.stragglers, validator)
 		}
 	}
