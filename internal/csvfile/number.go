@@ -20,6 +20,7 @@ var (
 	}
 	scientific   = regexp.MustCompile(`^(\d)(?:[.,](\d+))?[eE]\+?(\d\d?)$`)
 	restOfNumber = regexp.MustCompile(`^\d{1,3}(\.\d+)?$`)
+	firstGroup   = regexp.MustCompile(`^[1-9]\d{0,2}$`)
 	notDigits    = regexp.MustCompile(`\D`)
 )
 
@@ -30,6 +31,8 @@ func (r *Row) Number(column string, decimals int) string {
 	text := r.Trimmed(column)
 	if r.mayGoOnInNextField(column) {
 		r.Fail(column, "may go on in the next field, which is a remark or beyond the header; write numbers without commas")
+	} else if r.mayHaveShiftedLine(column, decimals) {
+		r.Fail(column, "may go on in the next field, and have pushed the rest of the line into a remark; write numbers without commas, or put the remarks first")
 	}
 	if r.commaSeparated && isPlain(text) {
 		return text
@@ -72,4 +75,20 @@ func (r *Row) mayGoOnInNextField(column string) bool {
 	}
 	isBeforeRemark := slices.Contains(r.remarks, place+1) && hasText(r.fields[place]) && !strings.ContainsAny(r.fields[place], ".,")
 	return (len(r.fields) > r.headerFields || isBeforeRemark) && restOfNumber.MatchString(strings.TrimSpace(r.fields[place+1]))
+}
+
+// mayHaveShiftedLine reports whether a number and the next field could be one number with a comma, on a line that has left out a
+// later remark. Under quantity,amount,remarks the line 1,500,1497.50 has as many fields as the header.
+func (r *Row) mayHaveShiftedLine(column string, decimals int) bool {
+	place := r.places[slices.Index(r.columns, column)]
+	if !r.commaSeparated || place < 0 || !slices.ContainsFunc(r.remarks, func(remark int) bool { return remark > place && remark < len(r.fields) }) {
+		return false
+	}
+	number, next := strings.TrimSpace(r.fields[place]), strings.TrimSpace(r.fields[place+1])
+	if number == "" || notDigits.MatchString(number) || !restOfNumber.MatchString(next) {
+		return false
+	}
+	group, fraction, _ := strings.Cut(next, ".")
+	isThousands := firstGroup.MatchString(number) && len(group) == 3 && len(fraction) <= decimals
+	return isThousands || len(next) <= decimals && fraction == ""
 }

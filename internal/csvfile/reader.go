@@ -185,9 +185,10 @@ func (r *Reader) checkShape() error {
 	return nil
 }
 
-// holdsARow reports whether a field has a line end, and the separators of a whole row, as the text between two ditto marks has.
+// holdsARow reports whether a field has a line end, and a separator for each column that is no remark, as the text between two
+// ditto marks has.
 func (r *Reader) holdsARow(field string) bool {
-	return strings.Contains(field, "\n") && strings.Count(field, string(r.records.Comma)) >= len(r.header)-1
+	return strings.Contains(field, "\n") && strings.Count(field, string(r.records.Comma)) >= len(r.header)-len(r.row.remarks)
 }
 
 // ofFixedLength matches a date, an ISIN or a key. If one of those is cut short, its own check fails.

@@ -81,7 +81,7 @@ func (r *Row) Word(column string) string {
 // Uint returns the field as an integer that is not negative.
 func (r *Row) Uint(column string) uint64 {
 	value, err := strconv.ParseUint(r.Trimmed(column), 10, 64)
-	if err != nil || r.mayGoOnInNextField(column) {
+	if err != nil || r.mayGoOnInNextField(column) || r.mayHaveShiftedLine(column, 0) {
 		value, err = strconv.ParseUint(r.Number(column, 0), 10, 64)
 	}
 	if err != nil {
@@ -93,7 +93,7 @@ func (r *Row) Uint(column string) uint64 {
 // ID is Uint for a member's or a validator's number, in a file whose required columns may not be empty. If one of those
 // is the last, then "3,600," is validator 3 and a last separator, since validator 3,600 would have no stake.
 func (r *Row) ID(column string) uint64 {
-	if value, err := strconv.ParseUint(r.Trimmed(column), 10, 64); err == nil && r.endsInRequired {
+	if value, err := strconv.ParseUint(r.Trimmed(column), 10, 64); err == nil && (r.endsInRequired || !r.mayGoOnInNextField(column)) {
 		return value
 	}
 	return r.Uint(column)

@@ -3,8 +3,6 @@ package bulk
 import (
 	"strings"
 	"testing"
-
-	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 func TestARemarkSwallowsNoLineAndNoPartOfAnAmount(t *testing.T) {
@@ -28,12 +26,22 @@ func TestARemarkSwallowsNoLineAndNoPartOfAnAmount(t *testing.T) {
 }
 
 func TestTwoColumnsOfRemarksSwallowNoLine(t *testing.T) {
-	if openbug.Fails(t, 1549, "is read as 1 of 2 lines") {
-		return
-	}
 	const file = "ref,kind,from_member,from_account,to_member,to_account,currency,amount,remarks,notes\n" +
 		"A,PAY,1,0,2,0,EUR,5.00,rent,\"\nB,PAY,1,0,2,0,EUR,6.00,\",\n"
 	if lines, err := Read(strings.NewReader(file), signers, calendar); err == nil && len(lines) != 2 {
 		t.Errorf("a file with ditto marks is read as %d of 2 lines", len(lines))
+	}
+}
+
+func TestNoNumberWithACommaShiftsALineIntoItsRemark(t *testing.T) {
+	const sale = "ref,kind,from_member,from_account,to_member,to_account,isin,currency,quantity,amount,remarks\nA,DELIVER,1,0,2,0,XS2027000012,EUR,"
+	const payment = "ref,kind,from_member,from_account,to_member,currency,amount,to_account,remarks\nA,PAY,1,0,2,EUR,"
+	for file, isSound := range map[string]bool{
+		sale + "1,500,1497.50": false, payment + "1,497.50,0": false, payment + "1497,50,0": false,
+		sale + "5,497.50,rent": true, sale + "1500,500,rent": true, sale + "5,50,": true, payment + "5.00,497,rent": true,
+	} {
+		if _, err := Read(strings.NewReader(file+"\n"), signers, calendar); (err == nil) != isSound || err != nil && !strings.Contains(err.Error(), "without commas") {
+			t.Errorf("%s: %v", file, err)
+		}
 	}
 }
