@@ -62,7 +62,7 @@ func (s *Survey) Draft(options Options) (handovers []*epoch.Handover, losses []L
 		return nil, nil, err
 	}
 	from := history.Latest()
-	if later := whole.Handovers(from.Number, math.MaxInt); trustsOthers(from, whole.Latest()) || slices.ContainsFunc(later, setsRelays) {
+	if later := whole.Handovers(from.Number, math.MaxInt); trustsOthers(from, whole.Latest()) || mayBeUndoneAgain(later) {
 		terms.Dropped = later
 	}
 	s.ledgers = ledgers
@@ -98,13 +98,21 @@ func trustsOthers(from, later *epoch.Epoch) bool {
 		!slices.EqualFunc(from.Validators, later.Validators, isSame)
 }
 
-// setsRelays reports whether a handover has a list of relays. That may still wait at the base, and must not be made again even
-// if a later list has undone it.
-func setsRelays(handover *epoch.Handover) bool {
-	return slices.ContainsFunc(handover.Change.Amendments, func(amendment *epoch.Amendment) bool {
-		_, sets := amendment.Terms.(*epoch.SetRelays)
-		return sets
-	})
+// mayBeUndoneAgain reports whether some handovers set the relays, or set stakes more than once. The first such amendment may still
+// wait at the base, and must not be made again over a later one, even if the two ends are alike.
+func mayBeUndoneAgain(later []*epoch.Handover) bool {
+	hasSetStakes := false
+	for _, handover := range later {
+		for _, amendment := range handover.Change.Amendments {
+			_, setsRelays := amendment.Terms.(*epoch.SetRelays)
+			_, setsStakes := amendment.Terms.(*epoch.SetStakes)
+			if setsRelays || setsStakes && hasSetStakes {
+				return true
+			}
+			hasSetStakes = hasSetStakes || setsStakes
+		}
+	}
+	return false
 }
 
 // markOutdated finds the reports that don't show their validators to be waiting for this restart.

@@ -9,24 +9,23 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain/chaintest"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
-	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
-// checkRelayStaysDropped restarts from a backup in which the approval of validator 3 waits. That was made, and later withdrawn.
-func checkRelayStaysDropped(t *testing.T, isBehindOperators bool) {
-	three := []stake.Index{0, 1, 2}
-	w := world{chaintest.New(t, []uint64{10, 10, 10, 10}, ledgertest.Found, func(file *genesis.File) { file.ApprovedRelays = three })}
+// checkStaysUndone restarts from a backup in which an amendment waits. That was made, and later undone.
+func checkStaysUndone(t *testing.T, isBehindOperators bool, first, undoing epoch.Terms) {
+	w := world{chaintest.New(t, []uint64{10, 10, 10, 10}, ledgertest.Found, func(file *genesis.File) { file.ApprovedRelays = threeRelays })}
 	survey, base := w.survey(w.grow(nil, 10, 0), 100), w.History.Latest()
 	order := func(terms epoch.Terms) *epoch.Amendment {
 		return w.Approve(terms, ledgertest.Signer(0, 0), ledgertest.Signer(1, 0))
 	}
-	var waiting []*epoch.Amendment
+	var before []*epoch.Amendment
 	if isBehindOperators {
-		waiting = append(waiting, order(&epoch.SetOperators{Operators: base.Operators[:2], Threshold: 2}))
+		before = append(before, order(&epoch.SetOperators{Operators: base.Operators[:2], Threshold: 2}))
 	}
-	approval := order(&epoch.SetRelays{Approved: []stake.Index{0, 1, 2, 3}})
-	later := []*epoch.Handover{w.Change(20, append(waiting, approval)...), w.Change(30, order(&epoch.SetRelays{Approved: three}))}
+	waiting := order(first)
+	later := []*epoch.Handover{w.Change(20, append(before, waiting)...), w.Change(30, order(undoing))}
 	for i, each := range survey.sources {
 		each.Handovers, each.Halt, each.Nonce = later, nil, chain.Nonce{byte(1 + i)}
 	}
@@ -34,17 +33,38 @@ func checkRelayStaysDropped(t *testing.T, isBehindOperators bool) {
 	must.Succeed(t, err)
 	next, _, err := base.Restart(nil, handovers[len(handovers)-1].Change)
 	must.Succeed(t, err)
-	if next.Draft(chain.BLS(), next.Number+1).Redo(approval) == nil {
-		t.Error("the dropped relay is approved again")
+	saved := wire.NewReader(next.Append(nil))
+	next = epoch.Read(saved)
+	must.Succeed(t, saved.Finish())
+	draft := next.Draft(chain.BLS(), next.Number+1)
+	for _, list := range before {
+		must.Succeed(t, draft.Redo(list))
 	}
+	if draft.Redo(waiting) == nil {
+		t.Error("what was undone is made again")
+	}
+	must.Succeed(t, draft.Redo(order(first)))
+}
+
+var threeRelays = []stake.Index{0, 1, 2}
+
+func checkRelayStaysDropped(t *testing.T, isBehindOperators bool) {
+	checkStaysUndone(t, isBehindOperators, &epoch.SetRelays{Approved: []stake.Index{0, 1, 2, 3}}, &epoch.SetRelays{Approved: threeRelays})
 }
 
 // Bug 1595.
 func TestARestartDoesNotApproveADroppedRelayAgain(t *testing.T) { checkRelayStaysDropped(t, false) }
 
 func TestARestartDoesNotApproveADroppedRelayAgainBehindAListOfOperators(t *testing.T) {
-	if openbug.Fails(t, 1595, "the dropped relay is approved again") {
-		return
-	}
 	checkRelayStaysDropped(t, true)
+}
+
+func TestARestartSetsNoStakeAgainOverALaterOne(t *testing.T) {
+	stakeOf := func(amount uint64) epoch.Terms {
+		return &epoch.SetStakes{Stakes: []epoch.Stake{{Validator: 3, Amount: amount}}}
+	}
+	for _, isBehindOperators := range []bool{false, true} {
+		checkStaysUndone(t, isBehindOperators, stakeOf(0), stakeOf(10))
+		checkStaysUndone(t, isBehindOperators, stakeOf(9), stakeOf(10))
+	}
 }

@@ -6,6 +6,6 @@
 
 **The fix.** The serial is carried only up to the first list of operators since the base. Keeping the base's serial would have made every waiting change of stakes again, over the later ones.
 
-**The cost.** Stakes or relays that waited behind that list are set again, even over later ones: see [bug 1595](bug-1595-a-restart-approves-a-dropped-relay-again.md). Builds are not, since they have a serial of their own.
+**The cost.** Stakes or relays that waited behind that list were set again, even over later ones, which was [bug 1595](bug-1595-a-restart-approves-a-dropped-relay-again.md).
 
 `TestARestartFromABackupResumesTransfersAndEveryProofIsJudgedRightly`.

@@ -226,7 +226,9 @@ func (d *Draft) checkSigner(amendment *Amendment) error {
 		return nil
 	case *SetBuilds: // A restart may have carried later builds.
 		return checkSerial(amendment.Serial, max(d.next.Serial, d.next.Builds.Serial))
-	case *SetOperators, *SetRelays, *SetStakes:
+	case *SetRelays, *SetStakes:
+		return checkSerial(amendment.Serial, max(d.next.Serial, d.next.CarriedSerial))
+	case *SetOperators:
 	}
 	return checkSerial(amendment.Serial, d.next.Serial)
 }

@@ -54,6 +54,9 @@ type Epoch struct {
 	// UpgradeSerial is the serial of the last Upgrade. Upgrades have their own sequence because one may wait for days,
 	// while later amendments change stakes and raise Serial.
 	UpgradeSerial uint64
+	// CarriedSerial is the operators' last serial in the handovers that a restart has carried, if Serial had to stay below it.
+	// The table has all stakes and relays up to it already.
+	CarriedSerial uint64
 	Builds        Builds
 	// ApprovedRelays are the only validators that may be relays, in rising order. If there are none, any may.
 	ApprovedRelays []stake.Index
@@ -197,9 +200,13 @@ const (
 	restartedMark = 2
 	buildsMark    = 3
 	relaysMark    = 4
+	carriedMark   = 5
 )
 
 func (e *Epoch) appendFlags(out []byte) []byte {
+	if e.CarriedSerial > 0 {
+		out = binary.BigEndian.AppendUint64(append(out, carriedMark), e.CarriedSerial)
+	}
 	if len(e.ApprovedRelays) > 0 {
 		out = (&SetRelays{Approved: e.ApprovedRelays}).append(append(out, relaysMark))
 	}
@@ -215,6 +222,11 @@ func (e *Epoch) appendFlags(out []byte) []byte {
 
 func readFlags(r *wire.Reader) (e Epoch) {
 	flag := r.Byte()
+	if flag == carriedMark {
+		if e.CarriedSerial, flag = r.Uint64(), r.Byte(); e.CarriedSerial == 0 {
+			r.Fail("no serial is carried")
+		}
+	}
 	if flag == relaysMark {
 		if e.ApprovedRelays, flag = readList(r, stake.MaxValidators, readIndex), r.Byte(); len(e.ApprovedRelays) == 0 {
 			r.Fail("no relay is approved")
@@ -238,7 +250,7 @@ func Read(r *wire.Reader) *Epoch {
 	flags := readFlags(r)
 	e := &Epoch{
 		Chain: chainID, Number: number, ID: id, Restarted: flags.Restarted, Restarts: flags.Restarts, CommonHeight: flags.CommonHeight,
-		Builds: flags.Builds, ApprovedRelays: flags.ApprovedRelays, Upgrade: flags.Upgrade, EarliestHeight: r.Uint64(),
+		CarriedSerial: flags.CarriedSerial, Builds: flags.Builds, ApprovedRelays: flags.ApprovedRelays, Upgrade: flags.Upgrade, EarliestHeight: r.Uint64(),
 		Version: r.Uint32(), Parameters: readParameters(r), Validators: readList(r, stake.MaxValidators, readValidator),
 		Operators: readList(r, math.MaxInt, func(r *wire.Reader) Operator {
 			operator := readOperatorKey(r)

@@ -184,6 +184,9 @@ func (e *Epoch) Restart(scheme chain.Scheme, change *Change) (next, started *Epo
 		if next.Serial = r.carriedSerial(last, latest); next.Version >= genesis.Version4 { // No earlier version has approved builds.
 			next.Builds = latest.Builds
 		}
+		if made := max(latest.Serial, latest.CarriedSerial); made > next.Serial {
+			next.CarriedSerial = made
+		}
 	}
 	next.Number, next.ID, next.Restarted, next.Upgrade, next.EarliestHeight = change.Number, change.Hash(), change.Number, false, 0
 	if next.Restarts++; e.Restarted == 0 || r.Common() < e.CommonHeight {
