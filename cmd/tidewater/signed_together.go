@@ -35,7 +35,12 @@ type endingSearch struct {
 	found map[string][]*receipt.Receipt
 	// unread is how many of the first outcomes have not been searched.
 	unread uint64
+	// hasWithheld says that some were of accounts that the key may not read.
+	hasWithheld bool
 }
+
+// errWithheld doesn't count against a ref that names an instruction which the user can see: she means that one.
+var errWithheld = errors.New("this key may read only some accounts")
 
 // searchEndings fails unless it has read the whole history. Even then it returns what it has found.
 func searchEndings(ctx context.Context, c *client.Client, signer instruction.Signer, refs ...string) (found map[string][]*receipt.Receipt, err error) {
@@ -57,6 +62,8 @@ func searchEndings(ctx context.Context, c *client.Client, signer instruction.Sig
 	}
 	if err != nil {
 		err = fmt.Errorf("your first %d outcomes were not searched: %w", s.unread, err)
+	} else if s.hasWithheld { // This is the same whatever they are, so it tells the user nothing of them.
+		err = errWithheld
 	}
 	return s.found, err
 }
@@ -80,6 +87,7 @@ func (s *endingSearch) read(ctx context.Context, from receipt.Cursor, end uint64
 	request := client.FeedRequest{From: from, OfThisChain: true, AllowWithheld: true, AllowGivenUp: true}
 	err = s.client.Feed(ctx, s.signer, request, func(page *receipt.FeedPage) error {
 		for _, o := range page.Outcomes {
+			s.hasWithheld = s.hasWithheld || o.Receipt == nil
 			if o.Receipt == nil || o.Number >= end || !o.Outcome.Ended() || !isKnownByAnothersRef(&o.Instruction, s.signer.Member) {
 				continue
 			}

@@ -188,7 +188,7 @@ func (f *fileSubmission) send(ctx context.Context, c *client.Client, lines []bul
 		}
 		return f.note(answer)
 	})
-	if err = cmp.Or(f.noteVoids(ctx, c, voids), err); errors.Is(err, context.Canceled) {
+	if err = cmp.Or(f.noteVoids(ctx, c, lines, voids), err); errors.Is(err, context.Canceled) {
 		return undecided("", errors.New("interrupted"))
 	}
 	return err
@@ -287,13 +287,8 @@ func (f *fileSubmission) note(answer bulk.Answer) error {
 }
 
 // noteVoids judges the VOID lines as the command void does. It comes last, since other lines may end or add cosigned trades.
-func (f *fileSubmission) noteVoids(ctx context.Context, c *client.Client, answers []bulk.Answer) (err error) {
-	refs := make([]string, len(answers))
-	for i, answer := range answers {
-		refs[i] = f.tally.Lines[answer.Index].Ref
-	}
-	j, t := newJudge(ctx, f.timeout, c, f.signer, refs...), &f.tally
-	j.meansOwnRefs = f.ownRefs
+func (f *fileSubmission) noteVoids(ctx context.Context, c *client.Client, lines []bulk.Line, answers []bulk.Answer) (err error) {
+	judges, t := f.judgesOf(ctx, c, lines, answers), &f.tally
 	for _, answer := range answers {
 		if answer.Err != nil {
 			err = cmp.Or(err, f.note(answer))
@@ -301,7 +296,7 @@ func (f *fileSubmission) noteVoids(ctx context.Context, c *client.Client, answer
 		}
 		line, r := &t.Lines[answer.Index], answer.Receipt
 		ctx, cancel := context.WithTimeout(ctx, f.timeout)
-		verdict := j.void(ctx, r)
+		verdict := judges[lines[answer.Index].Instruction.Sender()].void(ctx, r)
 		if cancel(); isUnanswered(verdict) {
 			line.Error, err = verdict.Error(), cmp.Or(err, f.keep(line, r))
 			continue
@@ -319,6 +314,22 @@ func (f *fileSubmission) noteVoids(ctx context.Context, c *client.Client, answer
 		err = cmp.Or(err, f.keep(line, r))
 	}
 	return err
+}
+
+// judgesOf returns a judge for each member that has sent VOID lines, since each has its own refs and its own history.
+func (f *fileSubmission) judgesOf(ctx context.Context, c *client.Client, lines []bulk.Line, answers []bulk.Answer) map[uint64]judge {
+	refs, signers, judges := map[uint64][]string{}, map[uint64]instruction.Signer{}, map[uint64]judge{}
+	for _, answer := range answers {
+		line := &lines[answer.Index]
+		sender := line.Instruction.Sender()
+		refs[sender], signers[sender] = append(refs[sender], line.Instruction.Ref), line.Signers()[0]
+	}
+	for sender, signer := range signers {
+		j := newJudge(ctx, f.timeout, c, signer, refs[sender]...)
+		j.meansOwnRefs = f.ownRefs
+		judges[sender] = j
+	}
+	return judges
 }
 
 func (f *fileSubmission) keep(line *lineOutcome, r *receipt.Receipt) error {

@@ -31,7 +31,7 @@ type judge struct {
 	meansOwnRefs bool
 }
 
-const ownRefsUsage = "you vouch that your key has signed no other member's trade with a ref that you void, so your history is not searched"
+const ownRefsUsage = "you vouch that your firm has signed no other member's trade with a ref that you void, so your history is not searched"
 
 // newJudge returns a judge of some refs. It asks about them all at once, and gives each question so much time.
 func newJudge(ctx context.Context, patience time.Duration, c *client.Client, signer instruction.Signer, refs ...string) judge {
@@ -87,7 +87,7 @@ func (j judge) void(ctx context.Context, r *receipt.Receipt) error {
 		return fmt.Errorf("%w: a %v has used the ref, and is %q%s", errNotVoided, in.Kind, r.Outcome.String(), settledPart(r))
 	}
 	err := j.checkNotCosigned(in.RefOf(j.signer.Member), instruction.Cancel)
-	if err == nil {
+	if err == nil || errors.Is(err, errWithheld) && in.Kind != instruction.Void {
 		err = j.olderCosignatures()
 	}
 	if err != nil {
@@ -124,8 +124,8 @@ func (j judge) checkNotCosigned(ref string, request instruction.Kind) error {
 		}
 	}
 	if err != nil {
-		return fmt.Errorf("it is not known whether your key has signed another member's trade of that ref together with its sender. That takes your whole history: "+
-			"give an archive or a longer --timeout. If you have signed none, give void or submit --own-refs, or a request --target-sender %d (%w)", j.signer.Member, err)
+		return fmt.Errorf("it is not known whether you have signed another member's trade of that ref together with its sender. That takes your whole history: "+
+			"give an archive, a longer --timeout, or a key for all accounts. If you have signed none, give void or submit --own-refs, or a request --target-sender %d (%w)", j.signer.Member, err)
 	}
 	return nil
 }
@@ -141,7 +141,7 @@ func (j judge) repeat(ctx context.Context, refusal *receipt.Receipt) (*receipt.R
 	request := &refusal.Instruction
 	sender, ref := request.TargetName()
 	if request.TargetSender == nil {
-		if err := j.checkNotCosigned(ref, request.Kind); err != nil {
+		if err := j.checkNotCosigned(ref, request.Kind); err != nil && !errors.Is(err, errWithheld) {
 			return nil, fmt.Errorf("%w. If you mean your own, status shows what became of that", err)
 		}
 	}

@@ -235,9 +235,6 @@ func TestARepeatedCancelOfAnOwnTargetNeedsNoArchive(t *testing.T) {
 }
 
 func TestAVoidLineIsJudgedForItsOwnSender(t *testing.T) {
-	if openbug.Fails(t, 1599, "a settled trade passes for void") {
-		return
-	}
 	_, expect := openDesk(t)
 	expect(fundBuyer, "outcome settled", "")
 	expect("transfer --key 1.key --key 2.key "+smallSale, "outcome settled", "")
@@ -248,9 +245,6 @@ func TestAVoidLineIsJudgedForItsOwnSender(t *testing.T) {
 }
 
 func TestALimitedUsersVoidPassesNoTradeThatIsWithheldFromHer(t *testing.T) {
-	if openbug.Fails(t, 1730, "a settled trade passes for void") {
-		return
-	}
 	_, expect := openDesk(t)
 	expect(fundBuyer, "outcome settled", "")
 	expect("open --key 2.key --ref O-1 --account 2/OTHER", "outcome settled", "")
@@ -259,4 +253,6 @@ func TestALimitedUsersVoidPassesNoTradeThatIsWithheldFromHer(t *testing.T) {
 	if _, err := runLine(t.Context(), "void --ref T-1 --key dora.key"); err == nil {
 		t.Error("a settled trade passes for void")
 	}
+	expect("void --ref T-2 --key dora.key", "", "only some accounts") // So the failure doesn't show her which refs have trades.
+	expect("void --ref T-2 --key dora.key --own-refs", "outcome cancelled", "")
 }

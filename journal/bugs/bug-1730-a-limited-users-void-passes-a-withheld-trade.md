@@ -1,11 +1,15 @@
 # Bug 1730: a limited user's `void` passes a trade that is withheld from her
 
-**Open.** No fix has been tried: to fail might tell her of a trade that she may not see. Release 0.3 has it too.
-
 **Found by** an independent model-run test of the fixes of bugs 1460 and 1503.
 
-**How it shows.** Her `void` succeeds, though her firm has signed a joint trade of that ref, settled or open, on an account that she lacks.
+**How it showed.** Her `void` succeeded, though her firm had signed a joint trade of that ref, settled or open, on an account that she lacks. Release 0.3 has it too.
 
-**Cause.** The search of the history allows withheld outcomes, and her listing lacks the trade.
+**Cause.** The search of the history allowed withheld outcomes, and her listing lacks the trade.
 
-**Test.** `TestALimitedUsersVoidPassesNoTradeThatIsWithheldFromHer` is expected to fail.
+**Fix.** Her void of an unused ref fails, and says that she can't tell, if any outcome is withheld. That is so whatever the outcome is, so it shows her nothing of a trade that she may not see.
+
+To fail for a used ref too was tried. An approver could then no longer turn down a colleague's instruction with `void`, and two tests showed that. There the ref names an instruction whose receipt she gets, so that is the one she means.
+
+**Cost.** Such a user must give `--own-refs`, or have a colleague with all accounts void the ref.
+
+**Test.** `TestALimitedUsersVoidPassesNoTradeThatIsWithheldFromHer`.
