@@ -74,8 +74,9 @@ func (all gatherings) end(g *gathering) (items []*item) {
 func (c *Client) gather(it *item, via route) {
 	if c.heldUp[it.sender] > 0 {
 		via = route{}
-		it.goesAhead = it.goesAhead || it.isHold && !c.overtaking.isPending(it.subject, c.queue, c.now())
 	}
+	// Whether an envelope will find room is not known until it has been sealed, so a hold is kept apart even before any backlog.
+	it.goesAhead = it.goesAhead || it.isHold && !c.overtaking.isPending(it.subject, c.queue, c.now())
 	at := platform{it.sender, via, it.envelope != nil, it.goesAhead}
 	g := c.gatherings[at]
 	if g == nil {

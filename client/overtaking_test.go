@@ -50,3 +50,25 @@ func TestAHoldPassesItsSendersBacklogButNothingAboutItsOwnTrade(t *testing.T) {
 		}
 	}
 }
+
+// Bug 1596. The payment's envelope may be the first that finds no room.
+func TestAHoldIsNotSealedWithItsSendersPayments(t *testing.T) {
+	c, now := offlineClient(), time.UnixMilli(1_800_000_000_000)
+	var timers []func()
+	c.ctx, c.simulation = t.Context(), &Simulation{Now: func() time.Time { return now }, After: func(_ time.Duration, do func()) { timers = append(timers, do) }}
+	c.network, c.backlogged = c.table.network, true
+	pay := instruction.Instruction{Kind: instruction.Pay, Ref: "P", From: instruction.Account{Member: 1, ID: "0"}, To: instruction.Account{Member: 2, ID: "0"}, Currency: "EUR", Amount: 1}
+	for _, in := range []instruction.Instruction{pay, {Kind: instruction.Hold, By: 1, Ref: "H", Target: "T"}} {
+		must.Succeed(t, c.Submit(t.Context(), &in, func(*receipt.Ending, error) {}, SignWith(payer)))
+	}
+	for range 3 {
+		due := timers
+		timers, now = nil, now.Add(time.Second)
+		for _, do := range due {
+			do()
+		}
+	}
+	if len(c.queue) != 2 {
+		t.Errorf("they have left in %d submissions", len(c.queue))
+	}
+}
