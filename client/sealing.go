@@ -80,6 +80,8 @@ type class struct {
 	keyVersion uint64
 	// deadline is set if that is near. A relay holds an envelope back while it has one that has only just passed.
 	deadline int64
+	// asOf, unless it is 0, is the time that its signatures give: see SubmitAsOf.
+	asOf int64
 	// suspect is set once one of an envelope's keys has failed. It is one more than the cosigner's number.
 	suspect uint64
 	// most, unless it is 0, is how many may share an envelope.
@@ -94,7 +96,7 @@ const fewInstructions = 8
 func (o *order) suspect() { o.class.suspect = o.cosigner() + 1 }
 
 func (a class) compare(b class) int {
-	return cmp.Or(cmp.Compare(a.keyVersion, b.keyVersion), cmp.Compare(a.deadline, b.deadline), cmp.Compare(a.suspect, b.suspect), cmp.Compare(a.most, b.most))
+	return cmp.Or(cmp.Compare(a.keyVersion, b.keyVersion), cmp.Compare(a.deadline, b.deadline), cmp.Compare(a.asOf, b.asOf), cmp.Compare(a.suspect, b.suspect), cmp.Compare(a.most, b.most))
 }
 
 // seal signs those of a gathering's items that are drafts. It returns the items that are to be sent, envelope by
@@ -159,7 +161,7 @@ func (c *Client) draftsOf(items []*item) (_ []instruction.Draft, latest int64) {
 	for _, it := range items {
 		latest, keys = max(latest, it.submittedAt), keys+len(it.draft.Signers)
 	}
-	drafts, signers, signedAt := make([]instruction.Draft, len(items)), make([]instruction.Signer, 0, keys), time.UnixMilli(latest)
+	drafts, signers, signedAt := make([]instruction.Draft, len(items)), make([]instruction.Signer, 0, keys), time.UnixMilli(cmp.Or(items[0].class.asOf, latest))
 	for i, it := range items {
 		c.setChecked(&it.order, it.draft.Instruction)
 		for _, signer := range it.draft.Signers {

@@ -7,10 +7,13 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/bubble"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
+	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
 func TestACallThatGivesItsTimeWaitsNoLongerThanItAsks(t *testing.T) {
@@ -46,4 +49,24 @@ func TestPartOfAnEnvelopeIsSentAfreshWithItsSendingTime(t *testing.T) {
 			t.Errorf("instruction %d is sent as of %d", index, got)
 		}
 	}
+}
+
+// Bug 1590.
+func TestWhatHasWaitedInAQueueIsSignedAsOfItsOwnTime(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		chain := startChain(t, 1)
+		chain.Run(testInterval)
+		c, now := warmClient(t, chain, nodesOf(chain)), time.Now()
+		ages, receipts := []time.Duration{0, time.Hour, 0, time.Minute, 48 * time.Hour, -time.Hour}, make(chan *receipt.Receipt, 6)
+		for i, age := range ages {
+			in := &instruction.Instruction{Kind: instruction.Release, By: 1, Ref: fmt.Sprint("R-", i), Target: fmt.Sprint(age)}
+			must.Succeed(t, c.SubmitAsOf(testContext(t), in, now.Add(-age), func(r *receipt.Receipt, err error) { receipts <- must.Get(r, err) }, SignWith(ledgertest.Signer(1, 0))))
+		}
+		for range ages {
+			in := (<-receipts).Instruction
+			if want := now.Add(-max(0, must.Get(time.ParseDuration(in.Target)))).UnixMilli(); in.SignedAt() != want {
+				t.Errorf("what has waited for %s is signed %d ms off", in.Target, in.SignedAt()-want)
+			}
+		}
+	})
 }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"time"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/receipt"
@@ -15,6 +16,7 @@ type submitOptions struct {
 	onStep  func(receipt.Step)
 	signers []instruction.Signer
 	alone   bool
+	asOf    int64
 }
 
 // Via sends the instruction first to the n-th of the connected batchers, or of all relays if those are few, wrapping round if there are fewer. So
@@ -50,6 +52,12 @@ func (c *Client) SubmitForFirst(ctx context.Context, in *instruction.Instruction
 	return c.submit(caller{ctx: ctx, first: done}, in, options)
 }
 
+// SubmitAsOf is like SubmitForFirst, for what was decided earlier and has waited in a queue. Its signatures give the time of that
+// decision, by which the ledger judges a release: one from before a link failed doesn't lift that link's hold.
+func (c *Client) SubmitAsOf(ctx context.Context, in *instruction.Instruction, decided time.Time, done func(*receipt.Receipt, error), options ...SubmitOption) error {
+	return c.SubmitForFirst(ctx, in, done, append([]SubmitOption{func(o *submitOptions) { o.asOf = decided.UnixMilli() }}, options...)...)
+}
+
 func (c *Client) submit(by caller, in *instruction.Instruction, options []SubmitOption) (err error) {
 	chosen := submitOptions{alone: true}
 	for _, option := range options {
@@ -67,6 +75,10 @@ func (c *Client) submit(by caller, in *instruction.Instruction, options []Submit
 	signedAt, deadline := it.draft.SignedAt(), it.draft.Expiry
 	if len(it.draft.Signers) > 0 || len(in.Signatures) > 0 && in.Signatures[0].SignedAt == instruction.SentLater {
 		signedAt = it.submittedAt
+	}
+	if chosen.asOf > 0 && !it.fixed {
+		signedAt = min(chosen.asOf, it.submittedAt)
+		it.class.asOf = signedAt
 	}
 	if chosen.alone {
 		if _, failed := c.sealTogether([]*item{it}, nil, nil); failed != nil {

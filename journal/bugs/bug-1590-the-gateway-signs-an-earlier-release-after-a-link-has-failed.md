@@ -6,9 +6,10 @@
 
 **Cause.** The ledger goes by the time in a release's signature, and the gateway signs anew at each sending, however old the message is.
 
-**Open.** No fix has been built. Two were weighed against the code:
+**Fix.** The gateway notes when a release reached the inbox, and has the client sign it as of then, with `SubmitAsOf`. The ledger then decides, by the rule of version 5. Like a draft, such a release is withheld until the chain's time is about the present. To deny it when the gateway reads of the failure would have left a race: after an outage the link fails in the first block.
 
-- To deny the release when the gateway reads of the link's failure leaves a race: after an outage the link fails in the first block, and the release is sent before that is read.
-- To sign as of the message's arrival leaves the decision to the ledger, and looks right. But the client dates every signature itself, for a whole envelope, and both it and the nodes hold back what was signed long ago. So it needs a change of the client's sealing, and the time of arrival in the gateway's entries, which there was no time to test.
+The first try denied a release that came right behind the member's own cancellation of the linked trade, as `TestACancellationAndAReleaseKeepTheirOrderThroughAnAFTELink` showed. That member means the trade to settle alone, so such a release is signed as it is sent.
 
-**Test.** `TestAReleaseThatCameBeforeALinkFailedDoesNotLiftItsHold`, which is expected to fail.
+**Cost.** Releases share a signature only if they came within the same 100 ms. One that came behind such a cancellation, but is read only after that has been carried out, is denied and must be sent again. **Versions up to 4 keep the bug,** as they keep bug 1571.
+
+**Test.** `TestAReleaseThatCameBeforeALinkFailedDoesNotLiftItsHold` and `TestWhatHasWaitedInAQueueIsSignedAsOfItsOwnTime`.

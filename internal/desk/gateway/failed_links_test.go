@@ -5,13 +5,9 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
-	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 func TestAReleaseThatCameBeforeALinkFailedDoesNotLiftItsHold(t *testing.T) {
-	if openbug.Fails(t, 1590, "the sale has settled alone") {
-		return
-	}
 	o := inMemory(t)
 	o.offer(o.purchase("P", 500))
 	o.sendAndSettle("a", o.sale("SALE", onHold...))
@@ -22,8 +18,11 @@ func TestAReleaseThatCameBeforeALinkFailedDoesNotLiftItsHold(t *testing.T) {
 	o.offer(instruction.Instruction{Kind: instruction.Cancel, Ref: "X", By: 1, Target: "COVER"})
 	o.run(2)
 	o.expectOnLedger("COVER", instruction.Cancelled)
+	o.restart()
 	o.turnAway, o.now = nil, o.now.Add(time.Minute)
 	if o.settle(); o.outcomeOf("SALE") == instruction.Settled {
 		t.Errorf("the sale has settled alone:\n%s", o.summary())
 	}
+	o.sendAndSettle("d", o.release("SALE"))
+	o.expectOnLedger("SALE", instruction.Settled)
 }

@@ -79,6 +79,7 @@ type Network interface {
 	Feed(context.Context, instruction.Signer, client.FeedRequest, func(*receipt.FeedPage) error) error
 	CashAccount(ctx context.Context, signer instruction.Signer, account string) (string, error)
 	SubmitForFirst(context.Context, *instruction.Instruction, func(*receipt.Receipt, error), ...client.SubmitOption) error
+	SubmitAsOf(context.Context, *instruction.Instruction, time.Time, func(*receipt.Receipt, error), ...client.SubmitOption) error
 	Status(ctx context.Context, signer instruction.Signer, ref string) (client.Status, error)
 	Statement(ctx context.Context, signer instruction.Signer, atLeast uint64) (*receipt.Statement, error)
 	book.Source

@@ -179,7 +179,11 @@ func (n *network) Parameters() genesis.Parameters { return n.file.Parameters }
 
 func (n *network) ProtocolVersion() uint32 { return genesis.NewestVersion }
 
-func (n *network) SubmitForFirst(_ context.Context, in *instruction.Instruction, done func(*receipt.Receipt, error), _ ...client.SubmitOption) error {
+func (n *network) SubmitForFirst(ctx context.Context, in *instruction.Instruction, done func(*receipt.Receipt, error), _ ...client.SubmitOption) error {
+	return n.SubmitAsOf(ctx, in, n.now, done)
+}
+
+func (n *network) SubmitAsOf(_ context.Context, in *instruction.Instruction, decided time.Time, done func(*receipt.Receipt, error), _ ...client.SubmitOption) error {
 	if n.turnAway != nil {
 		return n.turnAway
 	}
@@ -188,7 +192,7 @@ func (n *network) SubmitForFirst(_ context.Context, in *instruction.Instruction,
 	}
 	in.Checked, in.Signatures = client.MadeUpAt(in.Ref), []instruction.Signature{{Member: in.Sender(), KeyVersion: n.keyVersion}}
 	if in.Kind == instruction.Release { // The client dates each signature, which is after the blocks that it has seen.
-		in.Signatures[0].SignedAt = n.now.UnixMilli() + 1
+		in.Signatures[0].SignedAt = decided.UnixMilli() + 1
 	}
 	if terms := string(in.AppendTerms(nil)); !slices.Contains(n.terms[in.Ref], terms) {
 		n.terms[in.Ref] = append(n.terms[in.Ref], terms)

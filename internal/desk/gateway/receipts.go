@@ -47,7 +47,7 @@ func (g *Gateway) note(outcome receipt.FeedOutcome) {
 	g.post(outcome, e.Label, source)
 	if own && isRequest(in.Kind) && !r.Outcome.Refused() {
 		g.noteRequest(in)
-	} else if own && r.Outcome == instruction.NotOpen {
+	} else if own && (r.Outcome == instruction.NotOpen || in.Kind == instruction.Release && r.Outcome == instruction.Cancelled) {
 		g.forgetNameless(in)
 	}
 	g.advance(e, r.Outcome, r.Progress)

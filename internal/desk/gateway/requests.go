@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/genesis"
@@ -133,7 +134,7 @@ func (g *Gateway) takeRequests(a arrival, q *queued, heldUp, toBeHeld map[string
 			heldUp[about.txID], trouble = about.txID != "", cmp.Or(trouble, err)
 			continue
 		}
-		g.takeRequest(a, i, requests[i], t)
+		g.takeRequest(a, i, requests[i], t, q.cameAt)
 		row := g.Waiting.rows[a.number]
 		row.Taken = append(row.Taken, i)
 		g.Waiting.set(a.number, row)
@@ -231,7 +232,7 @@ func (g *Gateway) mustDropLeg(in *instruction.Instruction) bool {
 	return in.ClosingLeg && g.Network.ProtocolVersion() == genesis.OldestVersion
 }
 
-func (g *Gateway) takeRequest(a arrival, index int, request iso20022.Request, t target) {
+func (g *Gateway) takeRequest(a arrival, index int, request iso20022.Request, t target, came time.Time) {
 	in, id := request.Instruction, request.Instruction.Target
 	in.Target = cmp.Or(cmp.Or(g.entry(id), new(entry)).Ref, id)
 	if t.terms != nil && t.terms.Sender() != in.By {
@@ -259,7 +260,7 @@ func (g *Gateway) takeRequest(a arrival, index int, request iso20022.Request, t 
 	case a.PossibleDuplicate && in.Kind == instruction.Release && t.mayHaveBeenReleased:
 		g.reject(a, index, mayRepeatRelease)
 	default:
-		g.enter(a, &entry{Request: index, Target: id}, &in)
+		g.enter(a, &entry{Request: index, Target: id, Came: came.UnixMilli()}, &in)
 		g.noteRequest(&in)
 	}
 }

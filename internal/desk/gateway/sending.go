@@ -70,6 +70,10 @@ func (g *Gateway) chooseWhatToSend() (due []*entry) {
 		g.renew(e)
 		queue = g.addQueuedBefore(e, queue, earlier)
 		about, mayBePassed := g.subjectOf(e), false
+		if about.kind == instruction.Release && e.Unsent && e.Came != 0 && earlier.unlinking[about.txID] {
+			e.Came = 0 // The member has itself asked to break the link first, so it means the trade to settle without.
+			g.Entries.set(g.nameOf(e.instruction().Ref), e)
+		}
 		switch permission := g.permissionFor(e, fixed); {
 		case g.hasArrived(e):
 			continue
@@ -158,6 +162,9 @@ func (g *Gateway) send(ctx context.Context, due []*entry) {
 	}
 }
 
+// releaseGrain lets releases that came together share a signature. No word of a failed link can come back so soon.
+const releaseGrain = 100 * time.Millisecond
+
 func (g *Gateway) submit(ctx context.Context, e *entry, s *sending) {
 	in := *e.instruction()
 	in.Signatures, in.Expiry = nil, g.now().Add(instructionLife).UnixMilli()
@@ -169,7 +176,13 @@ func (g *Gateway) submit(ctx context.Context, e *entry, s *sending) {
 		}
 		s.answer.Store(&answer{r, err})
 	}
-	if err := g.Network.SubmitForFirst(ctx, &in, done, client.SignWith(g.Signer)); err != nil {
+	var err error
+	if in.Kind == instruction.Release && e.Came != 0 { // It must not lift the hold of a link that has failed since.
+		err = g.Network.SubmitAsOf(ctx, &in, time.UnixMilli(e.Came).Truncate(releaseGrain), done, client.SignWith(g.Signer))
+	} else {
+		err = g.Network.SubmitForFirst(ctx, &in, done, client.SignWith(g.Signer))
+	}
+	if err != nil {
 		done(nil, err)
 	}
 }
