@@ -1,6 +1,6 @@
 # Bug 1594: folders from a live backup sent orders again
 
-**Open** for a backup that is made and restored by hard links.
+**Open** for a restored `outbox/*.xml`.
 
 **Found by** an independent model-run test of the fix of bug 1577.
 
@@ -12,8 +12,10 @@
 
 A note written after sending was passed over, since a kill can come between the two. So was holding back each staged message that has a copy in `sent`, which would ask the owner after plain kills.
 
-It rests on what a file's identity can tell. A backup that is made and restored by hard links keeps that, and a file system with no times of birth may give a restored file the old inode. Then only the tally shows the restore. A restored `outbox/*.xml` is taken by the link with no step of the agent's.
+A hard link keeps a file's identity, and a file system with no times of birth may give a restored file the old inode. So on Linux the note also has the file's time of change, which any link or rename moves and no program can set back. It is compared unless this very process has staged the message, so a backup by hard links holds up no running agent. After a kill, a staged message that was linked or given another owner costs the owner's word.
+
+**What is left can't be mended in the agent.** A restored `outbox/*.xml` has the name and the bytes that it had when it was sent, and the link may take it before the agent runs at all. The link's inputs are then the same as for a first sending. Only the link or the payment system can refuse it, by its message id and UETR, which are unchanged.
 
 The agent now also removes, as it starts, the `.unfinished-*` files that kills have left in `outbox` and `sent`.
 
-**Test.** `TestNoPartOfABackupSendsAMessageAgain` and `TestWhatAKillLeftHalfWrittenIsRemoved`. `TestABackupByHardLinksSendsNoMessageAgain` is expected to fail.
+**Test.** `TestNoPartOfABackupSendsAMessageAgain`, `TestABackupByHardLinksSendsNoMessageAgain` and `TestWhatAKillLeftHalfWrittenIsRemoved`. `TestARestoredOutboxSendsNoMessageAgain` is expected to fail.

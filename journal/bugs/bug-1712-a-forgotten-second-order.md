@@ -1,13 +1,13 @@
 # Bug 1712: with the log and the folders both lost, the first order's rejection counts
 
-**Open.**
-
 **Found by** a model-run reading, while bug 1579 was mended.
 
-**How it shows.** The owner says `.unsent` of an order that had left, and a second leaves. Both the log and the folders are then lost or restored, before the first order's rejection comes. The agent returns the bonds, and the second order may be paid.
+**How it showed.** The owner said `.unsent` of an order that had left, and a second left. Both the log and the folders were then lost or restored, before the first order's rejection came. The agent returned the bonds, and the second order might yet be paid.
 
-**Cause.** Nothing that is left shows that there was a second order.
+**Cause.** Nothing that was left showed that there had been a second order, and the agent took that for proof of none.
 
-**What was tried.** The log and the folders each keep the second order's id, so either is enough. What is left is to take no rejection of an order that the log lacks. That was not built, since it would also hold the rejections of release 0.3's orders after each upgrade.
+**Fix.** The log and the folders each keep the second order's id, so one of them must be known to be whole. Where the log may lack a payment's last word, a rejection counts only if the log shows that the order left from these very folders. Otherwise the owner is asked. That an order is paid is still taken from anywhere.
 
-**Test.** `TestASecondOrderIsHeededWhenBothTheLogAndTheFoldersLackIt`, which is expected to fail.
+**Cost.** The owner must make a `.refused` file for an order that is rejected after the log was lost. So it must for one that release 0.3 sent, since its directory looks like a restored backup.
+
+**Test.** `TestASecondOrderIsHeededWhenBothTheLogAndTheFoldersLackIt`.

@@ -39,6 +39,8 @@ type Folders struct {
 
 	// turns keep a message from being staged or dropped while it is sent.
 	turns [256]sync.Mutex
+	// unsent has the ids of the messages that this process has staged and not sent. A backup by hard links may have touched those.
+	unsent sync.Map
 	// lingering says since when each rejected message has been seen in the outbox.
 	lingering map[string]time.Time
 
@@ -85,7 +87,7 @@ func (f *Folders) answerTo(id string) string { return f.path("sent", id+".pacs.0
 // likenessOf stands in for the copy of a message that may have been sent from folders that are lost.
 func (f *Folders) likenessOf(id string) string { return f.path("sent", id+".unknown.xml") }
 
-// markOf has the identity of the file that was staged. One that a backup brings back has another.
+// markOf has the stamp of the file that was staged. One that a backup brings back has another, even as a hard link.
 func (f *Folders) markOf(id string) string { return f.path("sent", id+".staged.json") }
 
 func (f *Folders) takeTurn(id string) (end func()) {
@@ -128,11 +130,12 @@ func (f *Folders) Prepare(_ context.Context, p Payment) error {
 	if err := durable.Publish(f.staged(p.ID), creditTransfer(p, time.Now())); err != nil {
 		return err
 	}
-	identity, err := disk.OS{}.Identify(f.staged(p.ID))
+	stamp, err := disk.StampOf(f.staged(p.ID))
 	if err != nil {
 		return err
 	}
-	mark, _ := json.Marshal(identity) // Two numbers can't fail.
+	f.unsent.Store(p.ID, true)
+	mark, _ := json.Marshal(stamp) // Three numbers can't fail.
 	return durable.WriteFile(f.markOf(p.ID), mark)
 }
 
@@ -143,10 +146,11 @@ func (f *Folders) readStaged(id string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	var original disk.Identity
-	if present, err := (disk.OS{}).Identify(f.staged(id)); err != nil {
+	var original disk.Stamp
+	_, isUnsent := f.unsent.Load(id)
+	if present, err := disk.StampOf(f.staged(id)); err != nil {
 		return nil, err
-	} else if json.Unmarshal(mark, &original) != nil || !original.Matches(present) {
+	} else if json.Unmarshal(mark, &original) != nil || !original.Matches(present.Identity) || !isUnsent && original.Changed != present.Changed {
 		return nil, fs.ErrNotExist
 	}
 	return os.ReadFile(f.staged(id))
@@ -189,7 +193,9 @@ func (f *Folders) send(p Payment) error {
 		err = f.changes.advance(1)
 	}
 	if err == nil {
-		err = os.Rename(f.staged(p.ID), f.outgoing(p.ID))
+		if err = os.Rename(f.staged(p.ID), f.outgoing(p.ID)); err == nil {
+			f.unsent.Delete(p.ID)
+		}
 	}
 	if err == nil {
 		err = durable.Sync(f.path("outbox"))
@@ -236,6 +242,7 @@ func (*Folders) Present(Payment) place { return place{} }
 // Forget drops a message that has not been sent.
 func (f *Folders) Forget(p Payment) error {
 	defer f.takeTurn(p.ID)()
+	f.unsent.Delete(p.ID)
 	return removeAll(f.staged(p.ID), f.markOf(p.ID))
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -41,7 +42,9 @@ func routed(f *Folders) Payment {
 func fate(f *Folders) string {
 	ctx, cancel := context.WithCancel(context.Background())
 	cancel()
-	f.Pay(ctx, routed(f))
+	if _, err := f.Pay(ctx, routed(f)); !errors.Is(err, context.Canceled) {
+		must.Do(err)
+	}
 	f.readInbox()
 	if found, err := f.Pay(ctx, routed(f)); errors.Is(err, context.Canceled) {
 		return "unknown"
@@ -62,8 +65,10 @@ func takeOutbox(f *Folders) (taken int) {
 func TestAMessageIsSentOnceWhereverTheAgentIsKilled(t *testing.T) {
 	for name, crash := range map[string]func(*Folders){
 		"staged": func(*Folders) {},
-		"copied": func(f *Folders) { must.Do(os.Link(f.staged(payment.ID), f.copyOf(payment.ID))) },
-		"sent":   func(f *Folders) { fate(f) },
+		"copied": func(f *Folders) {
+			must.Do(os.WriteFile(f.copyOf(payment.ID), must.Get(os.ReadFile(f.staged(payment.ID))), 0o600))
+		},
+		"sent": func(f *Folders) { fate(f) },
 	} {
 		f := openFolders(t, t.TempDir())
 		must.Succeed(t, f.Prepare(t.Context(), routed(f)))
@@ -135,8 +140,8 @@ func TestOnlyAClearAndFinalAnswerDecides(t *testing.T) {
 		"one of two is a repeat":  {under(group(other, "")+group("ID", "<StsRsnInf><Rsn><Cd>DU01</Cd></Rsn></StsRsnInf>"), rejected), "unknown", 1},
 		"a group beside a status": {under(group("ID", "<GrpSts>ACSC</GrpSts>")+group(other, ""), strings.Replace(ofTransaction("PDNG"), payment.ID, other, 1)), "paid", 1},
 		"of a return":             {under(group("R-1", "<OrgnlMsgNmId>pacs.004.001.09</OrgnlMsgNmId>"), rejected), "unknown", 1},
-		"of an enquiry":           {[]string{ofTransaction("RJCT</TxSts><OrgnlGrpInf><OrgnlMsgNmId>pacs.028</OrgnlMsgNmId></OrgnlGrpInf><TxSts>RJCT")}, "unknown", 1},
-		"two codes":               {[]string{ofTransaction("ACSC</TxSts><TxSts>RJCT")}, "unknown", 1},
+		"of an enquiry":           {with(rejected, "<OrgnlGrpInf><OrgnlMsgNmId>pacs.028</OrgnlMsgNmId></OrgnlGrpInf>"), "unknown", 1},
+		"two codes":               {[]string{strings.Replace(rejected, "<TxSts>", "<TxSts>ACSC</TxSts><TxSts>", 1)}, "unknown", 1},
 
 		// Bug 1423.
 		"not received":           {[]string{because("AG09"), because("NOOR")}, "unknown", 2},
@@ -305,8 +310,8 @@ func TestNoPartOfABackupSendsAMessageAgain(t *testing.T) {
 }
 
 func TestABackupByHardLinksSendsNoMessageAgain(t *testing.T) {
-	if openbug.Fails(t, 1594, "sent again") {
-		return
+	if runtime.GOOS != "linux" {
+		t.Skip("files' times of change are read only on Linux")
 	}
 	f, backup := openFolders(t, t.TempDir()), t.TempDir()
 	p := routed(f)
@@ -317,11 +322,28 @@ func TestABackupByHardLinksSendsNoMessageAgain(t *testing.T) {
 	}
 	must.Do(f.send(p))
 	must.Do(os.Rename(f.outgoing(p.ID), f.path("taken")))
+	time.Sleep(20 * time.Millisecond) // A file system's clock ticks no more often.
 	for i, path := range paths {
 		must.Do(os.Rename(fmt.Sprint(backup, "/", i), path))
 	}
 	f = reopen(t, f)
 	if must.Do(f.send(p)); takeOutbox(f) > 0 {
+		t.Error("it has been sent again")
+	}
+}
+
+func TestARestoredOutboxSendsNoMessageAgain(t *testing.T) {
+	if openbug.Fails(t, 1594, "sent again") {
+		return
+	}
+	f := openFolders(t, t.TempDir())
+	p := routed(f)
+	must.Do(errors.Join(f.Prepare(t.Context(), p), f.send(p)))
+	backup := must.Get(os.ReadFile(f.outgoing(p.ID)))
+	takeOutbox(f)
+	f.Close()
+	must.Do(os.WriteFile(f.outgoing(p.ID), backup, 0o600))
+	if takeOutbox(f) > 0 { // The link needs no agent.
 		t.Error("it has been sent again")
 	}
 }

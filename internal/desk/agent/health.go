@@ -34,8 +34,9 @@ var (
 	startedByHand = Doubt{Why: "it is being paid, and not by this agent", Step: "have the seller deliver with unlock --unpaid if it has been paid"}
 	notStarted    = Doubt{Why: "it may have been paid, but a restart has undone the start of its payment, and the ledger refuses another",
 		Step: "have the suspension, freeze or hold lifted, or the seller deliver with unlock --unpaid; if the money goes back, make the file decided/ID.refused"}
-	lostPayment = Doubt{Why: "its payment has started, and the log of payments may lack what became of it", Step: sayFate, isAtOnce: true}
-	olderLock   = Doubt{Why: "it may have been paid for at a time that the log of payments doesn't cover", isAtOnce: true,
+	lostPayment     = Doubt{Why: "its payment has started, and the log of payments may lack what became of it", Step: sayFate, isAtOnce: true}
+	unsureRejection = Doubt{Why: "an order of it has been rejected, but the log of payments may lack a later one", Step: sayFate, isAtOnce: true}
+	olderLock       = Doubt{Why: "it may have been paid for at a time that the log of payments doesn't cover", isAtOnce: true,
 		Step: "for each order whose trade has not ended, make the file decided/PAYMENT.paid or .refused, and then make decided/" + restUnsent}
 	undoneGap    = Doubt{Why: "a restart may have given up trades that were paid for at a time that the log of payments doesn't cover", Step: olderLock.Step}
 	otherSecrets = Doubt{Why: "its hashes are not of these secrets, and it may have been paid for under others", isAtOnce: true,

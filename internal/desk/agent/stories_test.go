@@ -420,9 +420,6 @@ func TestRestoredFoldersDoNotMakeTheFirstOrderTheLast(t *testing.T) {
 }
 
 func TestASecondOrderIsHeededWhenBothTheLogAndTheFoldersLackIt(t *testing.T) {
-	if openbug.Fails(t, 1712, "is returned, and has been paid for or yet may be") {
-		return
-	}
 	inOffice(t, 0, func(o *office) {
 		d, _ := o.orderTwice()
 		o.kill()

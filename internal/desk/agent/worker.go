@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
 )
 
 // A worker takes one lock to its end. It keeps next to nothing: each step follows from the log and the ledger, so that a step
@@ -166,10 +167,15 @@ func (w *worker) search(ctx context.Context, last *entry, d Doubt) error {
 		next = *last
 	} else {
 		next.Route, _ = w.Connector.Route(next.Payment) // An answer may name it all the same.
+		next.Route.Folders = disk.Identity{}            // Nothing shows that it left from these.
 	}
 	found, err := w.Connector.Find(ctx, next.Payment)
 	if err != nil || found.Stage == "" || last != nil && found.Stage == last.Stage {
 		return errors.Join(errors.New(d.Why), err)
+	}
+	if present, err := w.Connector.Route(next.Payment); found.Stage == refused && (err != nil || !present.Folders.Matches(next.Route.Folders)) {
+		w.await(unsureRejection)
+		return errors.New(unsureRejection.Why)
 	}
 	next.Finding, next.IsStale = found, !found.Stage.isFinal()
 	_, err = w.payments.replace(last, next)

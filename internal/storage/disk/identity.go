@@ -24,5 +24,18 @@ func (OS) Identify(path string) (Identity, error) {
 	return Identity{Inode: inodeOf(info), Born: birthOf(path)}, nil
 }
 
+// A Stamp is an Identity that also tells whether the file has since been written, renamed or given another link.
+type Stamp struct {
+	Identity
+	// Changed is when that last happened, in nanoseconds since 1970, or zero if the system doesn't say. No program can set it back.
+	Changed uint64
+}
+
+// StampOf returns a file's present Stamp.
+func StampOf(path string) (Stamp, error) {
+	identity, err := OS{}.Identify(path)
+	return Stamp{identity, changeOf(path)}, err
+}
+
 // Identify gives every file the same identity, so restoring a Memory plays a snapshot of a whole volume.
 func (m *Memory) Identify(string) (Identity, error) { return Identity{}, nil }

@@ -13,3 +13,11 @@ func birthOf(path string) uint64 {
 	}
 	return uint64(time.Unix(status.Btime.Sec, int64(status.Btime.Nsec)).UnixNano())
 }
+
+func changeOf(path string) uint64 {
+	var status unix.Stat_t
+	if unix.Stat(path, &status) != nil {
+		return 0
+	}
+	return uint64(status.Ctim.Nano())
+}

@@ -3,3 +3,5 @@
 package disk
 
 func birthOf(string) uint64 { return 0 }
+
+func changeOf(string) uint64 { return 0 }
