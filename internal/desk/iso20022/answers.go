@@ -78,7 +78,7 @@ func (m *Message) statusOfRequest(outcome instruction.Outcome, target Standing) 
 	case outcome == instruction.AlreadyRequested:
 		return reasons("Dnd", Fault{"OTHR", "You have already asked to cancel the trade, and that request stands."})
 	case outcome == instruction.Cancelled && m.Kind == ModificationRequest:
-		return reasons("Dnd", Fault{"OTHR", "The release was withdrawn before it was approved, by a later hold, by a user, or because its key was revoked."})
+		return reasons("Dnd", Fault{"OTHR", "The release was overtaken by a later hold or a failed link, or was withdrawn by a user or because its key was revoked."})
 	case outcome == instruction.Cancelled:
 		return reasons("Dnd", Fault{"OTHR", "The request was withdrawn, by a user before it was approved, or because its key was revoked. It has not cancelled the trade."})
 	case tooLate && target.Outcome == instruction.Settled:
