@@ -70,7 +70,7 @@ const layers = `
 	ledger/state
 	ledger/refs
 	ledger/rowlog
-	ledger/btree ledger/codec ledger/hashtable ledger/netting ledger/prefetch
+	ledger/btree ledger/codec ledger/hashtable ledger/netting ledger/prefetch ledger/shortwords
 
 	format1/recording format1/stored
 	devnet/workload csvfile totals

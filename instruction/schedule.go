@@ -172,7 +172,7 @@ func (s *Schedule) read(r *wire.Reader) {
 			r.Fail("bad flags")
 		}
 	}
-	s.Wait, s.Hold, s.Partial, s.Priority = bits&waitBit != 0, bits&holdBit != 0, bits&partialBit != 0, Priority(bits%matchingBit>>priorityShift)
+	s.readFlags(bits)
 	s.Traded, s.Due, s.GiveUp = Date(r.Uvarint()), int64(r.Uvarint()), int64(r.Uvarint())
 	if bits&matchingBit != 0 {
 		s.Matching = readMatching(r)
@@ -189,6 +189,10 @@ func (s *Schedule) read(r *wire.Reader) {
 	if s.isZero() {
 		r.Fail("an empty schedule")
 	}
+}
+
+func (s *Schedule) readFlags(bits byte) {
+	s.Wait, s.Hold, s.Partial, s.Priority = bits&waitBit != 0, bits&holdBit != 0, bits&partialBit != 0, Priority(bits%matchingBit>>priorityShift)
 }
 
 func (in *Instruction) validateSchedule() error {

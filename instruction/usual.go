@@ -45,7 +45,9 @@ func (in *Instruction) readUsual(body []byte) bool {
 		in.Currency, at = wire.ShortTextAt(text, at)
 		in.Amount, at = wire.UvarintAt(body, at)
 	}
-	if body[0]&scheduled != 0 && at < len(body) {
+	if body[0]&scheduled != 0 && at < len(body) && body[at]&(linksBit|moreBit) == 0 {
+		at = in.Schedule.readUsual(body, at)
+	} else if body[0]&scheduled != 0 && at < len(body) {
 		r := wire.NewReader(body[at:])
 		if in.Schedule.read(r); r.Err() != nil {
 			return false
@@ -72,4 +74,26 @@ func (in *Instruction) readUsual(body []byte) bool {
 		s.SignedAt = int64(number)
 	}
 	return at == len(body)
+}
+
+// readUsual is read, for a schedule with no links and one byte of flags. It returns where that ends, or fails as wire.UvarintAt does.
+func (s *Schedule) readUsual(body []byte, at int) int {
+	bits := body[at]
+	s.readFlags(bits)
+	traded, at := wire.UvarintAt(body, at+1)
+	due, at := wire.UvarintAt(body, at)
+	giveUp, at := wire.UvarintAt(body, at)
+	s.Traded, s.Due, s.GiveUp = Date(traded), int64(due), int64(giveUp)
+	if m := &s.Matching; bits&matchingBit != 0 {
+		text := unsafe.String(&body[0], len(body))
+		m.CommonRef, at = wire.ShortTextAt(text, at)
+		m.FromClient, at = wire.ShortTextAt(text, at)
+		if m.ToClient, at = wire.ShortTextAt(text, at); len(m.CommonRef)|len(m.FromClient)|len(m.ToClient) == 0 {
+			return len(body) + 1
+		}
+	}
+	if uint64(bits)|traded|due|giveUp == 0 {
+		return len(body) + 1
+	}
+	return at
 }

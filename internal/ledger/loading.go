@@ -120,7 +120,7 @@ func (l *loading) follow(plan Plan, from Source) (_ []BookSummary, err error) {
 		}
 	}
 	l.beside = from.Beside
-	err = l.load(sections, func(table int, put rowlog.Put) error { return rowlog.Take(plan.steps[table], from.Fetch, put) })
+	err = l.load(sections, func(table int, put rowlog.Put) error { return rowlog.TakeNewest(plan.steps[table], from.Fetch, put) })
 	if err != nil {
 		return nil, err
 	}

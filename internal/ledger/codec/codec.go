@@ -164,8 +164,19 @@ func (d *Decoder) Flags(into ...*bool) {
 	}
 }
 
+// Words reads so many numbers, and keeps its place in a register meanwhile.
 func (d *Decoder) Words(into []uint64) {
+	window, at := d.Window, 0
 	for i := range into {
-		into[i] = d.Number()
+		if at < len(window) && window[at] < 0x80 {
+			into[i], at = uint64(window[at]), at+1
+		} else if value, size := Uvarint(window[at:]); size > 0 {
+			into[i], at = value, at+size
+		} else {
+			d.Window, d.Remaining = window[at:], d.Remaining-int64(at)
+			into[i] = d.Number()
+			window, at = d.Window, 0
+		}
 	}
+	d.Window, d.Remaining = window[at:], d.Remaining-int64(at)
 }

@@ -3,6 +3,7 @@ package hashtable
 
 import (
 	"hash/maphash"
+	"iter"
 	"math/bits"
 	"slices"
 	"unsafe"
@@ -118,12 +119,55 @@ func (t *Map[Value]) Keys(yield func(uint64) bool) {
 }
 
 // Add adds to a key's number, and returns what that was.
-func Add(t *Table, key, more uint64) (before uint64) {
+func Add[Number int | uint64](t *Map[Number], key uint64, more Number) (before Number) {
 	t.makeRoom()
 	at := t.find(key)
 	before = t.slots[at].value
-	t.setAt(at, slot[uint64]{key, before + more})
+	t.setAt(at, slot[Number]{key, before + more})
 	return before
+}
+
+// MostAdded is how many keys AddAll takes.
+const MostAdded = 128
+
+// AddAll is Add for several keys, whose misses of the cache overlap. It replaces each of more by what Add returns.
+func AddAll(t *Table, keys, more []uint64) {
+	if 4*(t.used+len(keys)) > 3*len(t.slots) {
+		t.Reserve(t.used/2 + 2*len(keys))
+	}
+	var homes [MostAdded]*slot[uint64]
+	slots := t.slots
+	for i, key := range keys {
+		homes[i] = &slots[t.home(key)]
+	}
+	prefetch.Each(homes[:len(keys)])
+	for i, key := range keys {
+		found := homes[i]
+		if found.key != key && found.value != 0 {
+			found = &slots[t.find(key)]
+		}
+		before := found.value
+		if before+more[i] == 0 { // A removal moves other keys, and may move the table.
+			t.setAt(t.find(key), slot[uint64]{})
+			for more[i] = before; i+1 < len(keys); i++ {
+				more[i+1] = Add(t, keys[i+1], more[i+1])
+			}
+			return
+		}
+		*found, more[i] = slot[uint64]{key, before + more[i]}, before
+		t.used += int((before - 1) &^ before >> 63) // That is one if it was zero.
+	}
+}
+
+// All yields the keys and their values, in an order that differs between processes.
+func (t *Map[Value]) All() iter.Seq2[uint64, Value] {
+	return func(yield func(uint64, Value) bool) {
+		for i := range t.slots {
+			if s := &t.slots[i]; !s.isEmpty() && !yield(s.key, s.value) {
+				return
+			}
+		}
+	}
 }
 
 func (t *Map[Value]) makeRoom() {

@@ -1,7 +1,9 @@
 package hashtable
 
 import (
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"testing"
 )
 
@@ -37,5 +39,27 @@ func TestAnIndexNumbersLowAndHighKeys(t *testing.T) {
 		if got := index.Get(key); got != uint32(number) {
 			t.Errorf("%d has the number %d", key, got)
 		}
+	}
+}
+
+// Some sums come to zero, which removes their keys in the middle of a batch.
+func TestAddingSeveralAtOnceIsAddingEach(t *testing.T) {
+	var subject, reference Table
+	random := rand.New(rand.NewPCG(1, 1))
+	for step := range 4000 {
+		var keys, more, want []uint64
+		for range 1 + random.IntN(MostAdded) {
+			key, change := random.Uint64N(1<<(2+step%12)), random.Uint64N(9)
+			if random.IntN(200) < []int{1, 190}[step/500%2] {
+				change = -reference.Get(key)
+			}
+			keys, more, want = append(keys, key), append(more, change), append(want, Add(&reference, key, change))
+		}
+		if AddAll(&subject, keys, more); !slices.Equal(more, want) || subject.Len() != reference.Len() {
+			t.Fatalf("step %d: %d keys had %v, and not %d with %v", step, subject.Len(), more, reference.Len(), want)
+		}
+	}
+	if got := maps.Collect(subject.All()); len(got) != subject.Len() || !maps.Equal(got, maps.Collect(reference.All())) {
+		t.Error("the tables differ")
 	}
 }

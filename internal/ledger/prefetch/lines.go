@@ -7,4 +7,9 @@ import "unsafe"
 // lines fetches each line of 64 bytes that has any of so many bytes, which must be at least one.
 //
 //go:noescape
-func lines(start unsafe.Pointer, size uintptr)
+func lines(start, size uintptr)
+
+// each fetches the line at each of so many addresses, which must be at least one.
+//
+//go:noescape
+func each(addresses unsafe.Pointer, count int)

@@ -6,18 +6,18 @@ package prefetch
 import "unsafe"
 
 // Start fetches the line of the cache in which a value starts.
-func Start[T any](value *T) { lines(unsafe.Pointer(value), 1) }
+func Start[T any](value *T) { lines(uintptr(unsafe.Pointer(value)), 1) }
 
 // Whole fetches all of a value.
-func Whole[T any](value *T) { lines(unsafe.Pointer(value), unsafe.Sizeof(*value)) }
+func Whole[T any](value *T) { lines(uintptr(unsafe.Pointer(value)), unsafe.Sizeof(*value)) }
 
 // Bytes fetches so many bytes, from a value's start on.
-func Bytes[T any](value *T, size uintptr) { lines(unsafe.Pointer(value), size) }
+func Bytes[T any](value *T, size uintptr) { lines(uintptr(unsafe.Pointer(value)), size) }
 
 // Slice fetches all of a short slice.
 func Slice[T any](values []T) {
 	if len(values) > 0 {
-		lines(unsafe.Pointer(&values[0]), uintptr(len(values))*unsafe.Sizeof(values[0]))
+		lines(uintptr(unsafe.Pointer(&values[0])), uintptr(len(values))*unsafe.Sizeof(values[0]))
 	}
 }
 
@@ -35,4 +35,17 @@ func Beyond[T any](list []T) {
 	if cap(list) >= len(list)+far {
 		Slice(list[len(list)+near : len(list)+far])
 	}
+}
+
+// Each fetches the lines in which some values start, in one call.
+func Each[T any](values []*T) {
+	if len(values) > 0 {
+		each(unsafe.Pointer(&values[0]), len(values))
+	}
+}
+
+// NextAllocations fetches where the allocator is likely to put a later value of the same size as one that it has just made.
+func NextAllocations(made []byte) {
+	const ahead = 4
+	lines(uintptr(unsafe.Pointer(unsafe.SliceData(made)))+ahead*uintptr(cap(made)), uintptr(cap(made)))
 }

@@ -102,9 +102,34 @@ func TestALogGivesItsTableWholeInPartAndByItsChanges(t *testing.T) {
 	}
 }
 
+// read takes the steps in both ways, which must agree.
 func (s *saver) read(into table, steps []Step) table {
+	merged, keys := maps.Clone(into), []uint64(nil)
 	must.Do(Take(steps, s.fetch, into.put))
+	reuse := func(hash Hash, room []byte) ([]byte, error) {
+		return append(room[:0], must.Get(s.fetch(hash, nil))...), nil
+	}
+	must.Do(TakeNewest(steps, reuse, func(key uint64, value []byte) error { keys = append(keys, key); return merged.put(key, value) }))
+	if !maps.Equal(into, merged) || !slices.IsSorted(keys) || len(slices.Compact(keys)) != len(keys) {
+		panic("the newest rows are not those that all the steps leave, or not each once and in order")
+	}
 	return into
+}
+
+func TestTheNewestRowsAreNotTakenFromALackingOrMalformedPiece(t *testing.T) {
+	for name, spoil := range map[string]func(s *saver, p *Piece){
+		"lacking":    func(s *saver, p *Piece) { delete(s.pieces, p.Hash) },
+		"cut short":  func(s *saver, p *Piece) { s.pieces[p.Hash] = s.pieces[p.Hash][:p.Size-1] },
+		"other keys": func(_ *saver, p *Piece) { p.keys.First = 4 },
+	} {
+		s := newSaver(table{})
+		s.change(table{1: "a", 3: "b", 5: "c"})
+		s.change(table{2: "d", 4: "e"})
+		steps, _ := s.log.Changes(0)
+		if spoil(s, &steps[1].Piece); TakeNewest(steps, s.fetch, table{}.put) == nil {
+			t.Errorf("a piece passes though it is %s", name)
+		}
+	}
 }
 
 func TestACheckpointCostsWhatHasChangedAndTheLogStaysSmall(t *testing.T) {

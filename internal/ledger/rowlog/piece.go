@@ -129,24 +129,50 @@ func piecesOf(rows Rows, keep Keep) (pieces []Piece) {
 
 // Unpack puts those of a piece's rows that are in a span.
 func Unpack(data []byte, wanted Span, put Put) error {
-	for key, first := uint64(0), true; len(data) > 0; first = false {
-		step, stepSize := codec.Uvarint(data)
-		length, lengthSize := binary.Uvarint(data[max(stepSize, 0):])
-		if stepSize <= 0 || lengthSize <= 0 || length > uint64(len(data)-stepSize-lengthSize) || !first && key+step <= key {
-			return fmt.Errorf("%w: a row is cut short or out of order", wire.ErrMalformed)
-		}
-		value := data[stepSize+lengthSize:][:length]
-		if key, data = key+step, data[stepSize+lengthSize+len(value):]; key > wanted.Last {
-			return nil
-		} else if key < wanted.First {
-			continue
-		}
-		if err := put(key, value); err != nil {
+	for rows := (rowReader{data: data, wanted: wanted}); ; {
+		value, found := rows.next()
+		if !found {
+			return rows.err
+		} else if err := put(rows.key, value); err != nil {
 			return err
 		}
 	}
-	return nil
 }
+
+// A rowReader goes through those of a piece's rows that are in a span.
+type rowReader struct {
+	data   []byte
+	wanted Span
+	// at is where the next row starts, and key is that of the one before.
+	at  int
+	key uint64
+	err error
+}
+
+func (r *rowReader) next() (value []byte, found bool) {
+	for r.at < len(r.data) {
+		step, size := codec.Uvarint(r.data[r.at:])
+		length, start := uint64(0), r.at+size
+		if size > 0 && start < len(r.data) && r.data[start] < 0x80 {
+			length, start = uint64(r.data[start]), start+1
+		} else if size > 0 {
+			length, size = codec.Uvarint(r.data[start:])
+			start += size
+		}
+		if size <= 0 || length > uint64(len(r.data)-start) || r.at > 0 && r.key+step <= r.key {
+			r.err = errBadRow
+			break
+		}
+		if r.key, r.at = r.key+step, start+int(length); r.key > r.wanted.Last {
+			break
+		} else if r.key >= r.wanted.First {
+			return r.data[start:r.at], true
+		}
+	}
+	return nil, false
+}
+
+var errBadRow = fmt.Errorf("%w: a row is cut short or out of order", wire.ErrMalformed)
 
 // AppendPieces appends a list of pieces.
 func AppendPieces(out []byte, pieces []Piece) []byte {

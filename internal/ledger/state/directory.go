@@ -10,7 +10,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/codec"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/hashtable"
-	"github.com/tidewater-clearing/tidewater/internal/ledger/prefetch"
 )
 
 // Directory numbers one member's accounts in the order in which they were opened. A position names its account by that
@@ -151,11 +150,15 @@ func (d *Directory) candidate(at int, wanted *name) int {
 // slotOf returns the slot that has an identifier, or in which it belongs, and its name.
 func (d *Directory) slotOf(id string) (*slot, name) {
 	wanted := nameOf(id)
-	at := d.candidate(d.home(wanted.hash), &wanted)
-	for !d.slots[at].isEmpty() && !wanted.isWhole() && !d.isNamed(d.slots[at].account(), id) {
-		at = d.candidate(at+1, &wanted)
+	return d.slotNamed(id, &wanted), wanted
+}
+
+func (d *Directory) slotNamed(id string, wanted *name) *slot {
+	at := d.candidate(d.home(wanted.hash), wanted)
+	for !wanted.isWhole() && !d.slots[at].isEmpty() && !d.isNamed(d.slots[at].account(), id) {
+		at = d.candidate(at+1, wanted)
 	}
-	return &d.slots[at], wanted
+	return &d.slots[at]
 }
 
 func (d *Directory) Find(id string) (account uint64, open bool) {
@@ -164,14 +167,6 @@ func (d *Directory) Find(id string) (account uint64, open bool) {
 	}
 	slot, _ := d.slotOf(id)
 	return slot.account(), !slot.isEmpty()
-}
-
-// Prefetch asks for what Find will read.
-func (d *Directory) Prefetch(id string) {
-	if d.count > 0 {
-		at := d.home(nameOf(id).hash)
-		prefetch.Slice(d.slots[at:min(at+3, len(d.slots))])
-	}
 }
 
 // Add opens an account, unless it is open already, and returns its number. The identifier must be valid.

@@ -159,19 +159,20 @@ func LoadPositions(read func(rowlog.Put) error, books []*Book, assets int, undo 
 	defer filler.end()
 	setter := positionSetter{books: books, undo: undo}
 	defer setter.flush()
-	filling, least := undo == nil, uint64(0)
+	var least uint64
 	return read(func(key uint64, value []byte) error {
 		at := Figure(key).Place()
 		quantity, err := ReadQuantity(value)
 		if key>>(AccountBits+AssetBits) >= uint64(len(books)) || at.Account >= uint64(books[at.Member].Accounts.Size()) || int(at.Asset) >= assets || err != nil {
 			return fmt.Errorf("%w: bad position", wire.ErrMalformed)
 		}
-		if filling, least = filling && key >= least && quantity != 0, key+1; filling {
+		if undo != nil {
+			setter.add(Figure(key), quantity)
+		} else if key < least {
+			return fmt.Errorf("%w: a position is out of order", wire.ErrMalformed)
+		} else if least = key + 1; quantity != 0 {
 			filler.add(books[at.Member], Entry{at.Position, quantity})
-			return nil
 		}
-		filler.end()
-		setter.add(Figure(key), quantity)
 		return nil
 	})
 }
@@ -199,7 +200,7 @@ func (s *positionSetter) flush() {
 	}
 	for _, each := range s.waiting {
 		at := each.at.Place()
-		if before := s.books[at.Member].set(at.Position, each.quantity); s.undo != nil && before != each.quantity {
+		if before := s.books[at.Member].set(at.Position, each.quantity); before != each.quantity {
 			s.undo.record(at, before, each.quantity)
 		}
 	}

@@ -25,7 +25,7 @@ type debts struct {
 	// locks counts the matched trades with one, and locksOfCash those whose bond has been repaid.
 	locks, locksOfCash int
 	// assets has a short number for each asset's code, so that a position fits in a word.
-	assets hashtable.Table
+	assets assetNumbers
 	// risks is by member index, and may be shorter than the members.
 	risks []risks
 }
@@ -84,12 +84,7 @@ func (t *trade) owing(yield func(movement) bool) {
 }
 
 func (d *debts) wordOf(key state.PositionKey) uint64 {
-	asset := d.assets.Get(key.Asset)
-	if asset == 0 {
-		asset = uint64(d.assets.Len() + 1)
-		d.assets.Set(key.Asset, asset)
-	}
-	return key.Word()<<shortAssetBits | asset
+	return key.Word()<<shortAssetBits | d.assets.numberOf(key.Asset)
 }
 
 // owesAlike reports whether two versions of a trade count the same, as they do after most steps. Either may be nil.

@@ -1,11 +1,8 @@
 package trades
 
 import (
-	"cmp"
-
 	"slices"
 
-	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/codec"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/rowlog"
@@ -120,13 +117,10 @@ func encodeOpenInstruction(e codec.Encoder, open *state.OpenInstruction) {
 	e.Numbers(open.Newest.Height, uint64(open.Newest.Leaf))
 }
 
-// A registerDecoder reads the register, once it has the members and their accounts.
+// A registerDecoder reads the register, once it has the members.
 type registerDecoder struct {
 	*codec.Decoder
-	members  *state.Members
-	books    []*state.Book
-	calendar genesis.Calendar
-	in       instruction.Instruction
+	books []*state.Book
 }
 
 // Decode reads what Encode has written. The register has an earlier version's trades, and can't be used until Load has
@@ -183,7 +177,7 @@ func (d *registerDecoder) clock(r *Register) {
 		r.funded = append(r.funded, d.Number()<<numberBits|d.Number())
 	}
 	for count := d.Count(codec.Unlimited); count > 0 && d.Err == nil; count-- {
-		r.repayments = append(r.repayments, slices.Clone(d.body()))
+		r.repayments = append(r.repayments, slices.Clone(d.body(new(instruction.Instruction))))
 	}
 	for count := d.Count(codec.Unlimited); count > 0 && d.Err == nil; count-- {
 		r.notices.Add(notice{d.Number(), d.Number(), d.Number(), d.Number()})
@@ -213,83 +207,11 @@ func (d *registerDecoder) keyOfPosition(key []uint64) {
 	}
 }
 
-func (d *registerDecoder) trade(number uint64) *record {
-	sides := d.Count(2)
-	t := d.side()
-	if sides == 2 {
-		t = joined(&t, new(d.side()))
-	}
-	t.number, t.step = number, instruction.Outcome(d.Number())
-	day := instruction.Date(d.Number())
-	t.need, t.total = d.Number(), instruction.Movement{Quantity: d.Number(), Amount: d.Number()}
-	t.revocations = [2]uint32{uint32(d.Number()), uint32(d.Number())}
-	t.held, t.cancelling = instruction.Sides(d.Number()), instruction.Sides(d.Number())
-	t.lacking, t.wakes, t.deferredTo = instruction.Outcome(d.Number()), int64(d.Number()), int64(d.Number())
-	t.misses, t.rests = uint8(d.Number()), uint8(d.Number())
-	var isObstructed, isHigh, isTop bool
-	if d.Flags(&t.fresh, &t.borrowed, &isObstructed, &isHigh, &isTop); isObstructed {
-		t.obstruction = obstruction(d.Number())
-	}
-	t.groupsPriority = min(instruction.Priority(codec.PackFlags(isHigh, isTop)), instruction.Top)
-	if t.setMarks(marks(d.Borrow(d.Count(maxMarksSize)))); len(t.extra().marks)%markEntrySize != 0 {
-		d.Fail("bad marks")
-	}
-	t.due, t.cutOff, t.shown, t.since = t.askedDue+int64(d.Number()), int64(d.Number()), instruction.Outcome(d.Number()), int64(d.Number())
-	decodeExtras(d, &t)
-	if t.cancelling != 0 {
-		body := d.body()
-		sender, _ := d.members.Index(d.in.By)
-		t.request = new(state.NewOpenInstruction(&d.in, body, sender))
-		d.place(t.request)
-	}
-	if t.total.Quantity > t.whole.Quantity || t.total.Amount > t.whole.Amount {
-		d.Fail("more of a trade has settled than there is")
-	}
-	if d.Err == nil && (int(t.sellersCash) > d.books[t.seller.Member].Accounts.Size() || int(t.buyersCash) > d.books[t.buyer.Member].Accounts.Size()) {
-		d.Fail("a cash account is not open")
-	}
-	t.day = int32(day)
-	t.setLapse(d.calendar)
-	t.pack()
-	return t.record
-}
-
-// body reads an instruction's body, and parses it into d.in. The decoder must be one of bytes that are in memory.
-func (d *registerDecoder) body() []byte {
+// body reads an instruction's body, and parses it. The decoder must be one of bytes that are in memory.
+func (d *registerDecoder) body(into *instruction.Instruction) []byte {
 	body := d.Borrow(d.Count(codec.BufferSize))
-	if d.in.ParseValidBody(body) != nil {
+	if into.ParseValidBody(body) != nil {
 		d.Fail("bad open instruction")
 	}
 	return body
-}
-
-func (d *registerDecoder) side() (t trade) {
-	if body := d.body(); isRequest(d.in.Kind) {
-		t = tradeOfRequest(&d.in, body, d.members)
-	} else if changesSupply(d.in.Kind) {
-		t = tradeOfSupply(&d.in, body, d.members, d.party(cmp.Or(d.in.From, d.in.To)))
-	} else {
-		t = tradeOf(&d.in, body, state.NameOf(&d.in), d.party(d.in.From), d.party(d.in.To), d.calendar)
-		if t.addTaker(&d.in, d.members); d.in.Lock != nil && d.in.Kind.Receives() {
-			t.setLock(&d.in, t.seller)
-		} else if d.in.Lock != nil {
-			t.setLock(&d.in, d.party(d.in.From.Locked()))
-		}
-	}
-	d.place(&t.sides[0])
-	return t
-}
-
-func (d *registerDecoder) place(open *state.OpenInstruction) {
-	open.Newest.Height, open.Newest.Leaf = d.Number(), uint32(d.Number())
-}
-
-func (d *registerDecoder) party(account instruction.Account) state.Party {
-	if member, known := d.members.Index(account.Member); known {
-		if number, open := d.books[member].Accounts.Find(account.ID); open {
-			return state.Party{Member: member, Account: number}
-		}
-	}
-	d.Fail("an open trade names an account that is not open")
-	return state.Party{}
 }

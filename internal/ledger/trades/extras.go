@@ -136,10 +136,13 @@ func encodeExtras(e codec.Encoder, t *trade) {
 	}
 }
 
-func decodeExtras(d *registerDecoder, t *trade) {
-	var hasLot, hasLinks, closing, sharesCash, hasClaims, inherits, hasOpenedIn, wasReleased, hasSigners, wasUnlinked bool
-	d.Flags(&hasLot, &hasLinks, &closing, &t.followed, &t.partial, &sharesCash, &hasClaims, &inherits, &hasOpenedIn, &wasReleased, &hasSigners, &wasUnlinked)
-	asked := d.Number()
+// decodeExtras also takes the trade's last instruction.
+func decodeExtras(d *codec.Decoder, t *trade, last *instruction.Instruction) {
+	flags, asked := d.Number(), d.Number()
+	is := func(place int) bool { return flags>>place&1 != 0 }
+	hasLot, hasLinks, closing, sharesCash, hasClaims, inherits := is(0), is(1), is(2), is(5), is(6), is(7)
+	hasOpenedIn, wasReleased, hasSigners, wasUnlinked := is(8), is(9), is(10), is(11)
+	t.followed, t.partial = is(3), is(4)
 	t.wishes = wishes{[2]instruction.Priority{instruction.Priority(asked & 3), instruction.Priority(asked >> 2 & 3)}, instruction.Sides(asked >> 4 & 3)}
 	if holidays := asked >> 6; holidays > state.MaxAddedHolidays {
 		d.Fail("too many holidays")
@@ -152,7 +155,7 @@ func decodeExtras(d *registerDecoder, t *trade) {
 		t.turnRound()
 	}
 	if t.awaitsTurn() {
-		noted := &turn{names: namesOf(&d.in)}
+		noted := &turn{names: namesOf(last)}
 		d.Flags(&noted.taken[0], &noted.taken[1], &noted.matches, &noted.isAside)
 		t.ownExtras().turn = noted
 	} else if isRequest(t.kind) {
@@ -162,7 +165,7 @@ func decodeExtras(d *registerDecoder, t *trade) {
 		t.sellersCash, t.buyersCash = state.CashAccount(d.Number()), state.CashAccount(d.Number())
 	}
 	if hasLot {
-		t.ownExtras().lot = state.DecodeLot(d.Decoder)
+		t.ownExtras().lot = state.DecodeLot(d)
 	}
 	if hasLinks {
 		own := t.ownExtras()

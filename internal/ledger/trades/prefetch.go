@@ -21,7 +21,7 @@ func (x *Run) Resolve(p *state.Prepared) {
 		x.queues.unagreed.Prefetch(pairOf(p.ToGuess.Member, p.FromGuess.Member, true))
 	}
 	if p.Schedule.Due > x.Now || p.Schedule.Wait {
-		x.queues.debts.assets.Prefetch(p.Bond)
+		x.queues.debts.assets.all.Prefetch(p.Bond)
 	}
 	if x.queues.short.Len() > 0 {
 		x.queues.lacked.prefetch(wordsOf(state.PositionKey{Party: p.ToGuess.Party, Asset: p.Bond}).hash())
@@ -52,7 +52,7 @@ func (x *Run) Reach(p *state.Prepared) {
 
 // reachAhead asks what the backlog may do to a leg's first position, and how far both are ahead of the clock.
 func (x *Run) reachAhead(from, to state.Party, asset uint64) {
-	short := x.queues.debts.assets.Get(asset)
+	short := x.queues.debts.assets.all.Get(asset)
 	if asset == 0 || short == 0 {
 		return
 	}

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
-	"github.com/tidewater-clearing/tidewater/internal/ledger/hashtable"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
 )
 
@@ -15,8 +14,35 @@ type flows struct {
 	out sums
 	// in and credited can be read only after catchUp.
 	in laggingSums
-	// credited counts the positions of in, by their member's index plus one.
-	credited hashtable.Map[int]
+	// credited counts the positions of in, by their member's index.
+	credited memberCounts
+}
+
+// memberCounts is by member index, and may be shorter than the members.
+type memberCounts []int
+
+func (c memberCounts) of(member uint32) int {
+	if int(member) < len(c) {
+		return c[member]
+	}
+	return 0
+}
+
+func (c *memberCounts) add(member uint32, change int) {
+	for len(*c) <= int(member) {
+		*c = append(*c, 0)
+	}
+	(*c)[member] += change
+}
+
+// Len counts the members whose count is not zero.
+func (c memberCounts) Len() (members int) {
+	for _, count := range c {
+		if count != 0 {
+			members++
+		}
+	}
+	return members
 }
 
 // pressure is what the backlog may do to each position.
@@ -40,7 +66,7 @@ type night struct {
 	// next is the first key of that time whose trade is not counted yet. It is zero if there is no night.
 	next datedKey
 	// shared is as credited, for the positions that the due trades credit too.
-	shared hashtable.Map[int]
+	shared memberCounts
 }
 
 // end returns the key after all of the night's.
@@ -102,12 +128,34 @@ func (p *pressure) note(f *flows, c crossing) {
 	if c.change == 0 {
 		return
 	}
-	member, other := c.position>>(state.AccountBits+shortAssetBits)+1, &p.due
-	if f.credited.Set(member, f.credited.Get(member)+c.change); f == other {
+	member, other := memberIn(c.position), &p.due
+	if f.credited.add(member, c.change); f == other {
 		other = &p.night.flows
 	}
 	if f != &p.held && other.in.lagged(c.position) != (state.Supply{}) {
-		p.night.shared.Set(member, p.night.shared.Get(member)+c.change)
+		p.night.shared.add(member, c.change)
+	}
+}
+
+func memberIn(position uint64) uint32 {
+	return uint32(position >> (state.AccountBits + shortAssetBits))
+}
+
+// noteAll is note for all that the flows have been filled with.
+func (p *pressure) noteAll() {
+	for _, f := range [...]*flows{&p.due, &p.held, &p.night.flows} {
+		for position := range f.in.positions {
+			f.credited.add(memberIn(position), 1)
+		}
+	}
+	few, many := &p.due.in, &p.night.in
+	if few.words() > many.words() {
+		few, many = many, few
+	}
+	for position := range few.positions {
+		if many.lagged(position) != (state.Supply{}) {
+			p.night.shared.add(memberIn(position), 1)
+		}
 	}
 }
 
@@ -149,8 +197,8 @@ func (q *Queues) pressureOn(key state.PositionKey, time int64) (taken, brought u
 func (q *Queues) countCredited(member uint32, time int64) (count int) {
 	all, sums := q.pressing(time)
 	for _, f := range all[:sums] {
-		if count += f.credited.Get(uint64(member) + 1); f == &q.pressure.night.flows {
-			count -= q.pressure.night.shared.Get(uint64(member) + 1)
+		if count += f.credited.of(member); f == &q.pressure.night.flows {
+			count -= q.pressure.night.shared.of(member)
 		}
 	}
 	return count

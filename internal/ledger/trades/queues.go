@@ -218,6 +218,18 @@ func (q *Queues) replace(old, next filing) {
 func (q *Queues) replaceInRest(old, next filing, was, is *queueKeys) {
 	q.debts.replace(old.trade, next.trade)
 	q.replaceInPressure(old.trade, next.trade, was.dated, is.dated)
+	if !old.isPlain() || !next.isPlain() {
+		q.replaceInRare(old, next)
+	}
+	q.replaceSide(old, next, was, is)
+}
+
+// isPlain reports whether a trade is nil, or else in none of the indexes of replaceInRare.
+func (t *trade) isPlain() bool {
+	return t == nil || t.extras == nil && t.wakes == 0 && t.obstruction == 0 && t.kind != instruction.Claim
+}
+
+func (q *Queues) replaceInRare(old, next filing) {
 	rekey(&q.rests, old.restKey(), next.restKey())
 	rekey(&q.transfers, old.transferKey(), next.transferKey())
 	rekey(&q.heirs, old.heirKey(), next.heirKey())
@@ -229,7 +241,6 @@ func (q *Queues) replaceInRest(old, next filing, was, is *queueKeys) {
 	}
 	q.links.replace(old.trade, next.trade)
 	q.claims.replace(old.trade, next.trade)
-	q.replaceSide(old, next, was, is)
 }
 
 // isAtMostSide reports whether a trade is nil, or an unmatched side with nothing more to it. Most that enter are, and only
@@ -292,7 +303,7 @@ func (q *Queues) count(t *trade, queued shortKey, change int) {
 		q.countDay([1]uint64{uint64(t.day)}, change)
 	}
 	if t != nil && t.isUnagreed() && !t.isAside() {
-		q.unagreed.Set(t.pair(), q.unagreed.Get(t.pair())+change)
+		hashtable.Add(&q.unagreed, t.pair(), change)
 	}
 }
 

@@ -1,12 +1,11 @@
 package trades
 
 import (
-	"encoding/binary"
 	"math"
-	"math/bits"
 	"unsafe"
 
 	"github.com/tidewater-clearing/tidewater/internal/ledger/prefetch"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/shortwords"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
 )
 
@@ -69,26 +68,21 @@ func (t *trade) fold() {
 
 // pack gives a trade its record, which copies the bodies.
 func (t *trade) pack() {
-	var words [mostWords]uint64
-	t.fold()
-	*(*[tradeWords]uint64)(words[:]) = *t.words()
-	t.fold()
-	sides, count, bodies := t.instructions(), tradeWords, 0
+	var words [2 * sideWords]uint64
+	sides, bodies := t.instructions(), 0
 	for i := range sides {
-		*(*[sideWords - 1]uint64)(words[count:]) = *wordsOfSide(&sides[i])
-		words[count+sideWords-1], count, bodies = uint64(len(sides[i].Body)), count+sideWords, bodies+len(sides[i].Body)
+		*(*[sideWords - 1]uint64)(words[i*sideWords:]) = *wordsOfSide(&sides[i])
+		words[(i+1)*sideWords-1], bodies = uint64(len(sides[i].Body)), bodies+len(sides[i].Body)
 	}
 	var head [1 + mostWords/2 + 8*mostWords]byte
 	head[0] = byte(len(sides))
-	end := 1 + count/2
-	for i := range count / 2 {
-		a, b := words[2*i], words[2*i+1]
-		sizeA, sizeB := (bits.Len64(a)+7)>>3, (bits.Len64(b)+7)>>3
-		binary.LittleEndian.PutUint64(head[end:], a)
-		binary.LittleEndian.PutUint64(head[end+sizeA:], b)
-		head[1+i], end = byte(sizeA|sizeB<<4), end+sizeA+sizeB
-	}
-	data := append(make([]byte, 0, end+max(bodies, 8)), head[:end]...) // The last word is read as eight bytes too.
+	end := 1 + (tradeWords+len(sides)*sideWords)/2
+	t.fold()
+	end += shortwords.Write(head[end:], head[1:], t.words()[:])
+	t.fold()
+	end += shortwords.Write(head[end:], head[1+tradeWords/2:], words[:len(sides)*sideWords])
+	data := append(make([]byte, 0, end+max(bodies, shortwords.Overrun)), head[:end]...)
+	prefetch.NextAllocations(data)
 	for i := range sides {
 		data = append(data, sides[i].Body...)
 	}
@@ -113,9 +107,9 @@ func (r *record) unpack(t *trade) *trade {
 	}
 	sides := t.sides[:r.form]
 	sizes := unsafe.Slice((*byte)(unsafe.Add(unsafe.Pointer(r), 1)), (tradeWords+len(sides)*sideWords)/2)
-	at := readWords(t.words()[:], sizes, unsafe.Add(unsafe.Pointer(r), 1+len(sizes)))
+	at := shortwords.Read(t.words()[:], sizes, unsafe.Add(unsafe.Pointer(r), 1+len(sizes)))
 	var words [2 * sideWords]uint64
-	at = readWords(words[:len(sides)*sideWords], sizes[tradeWords/2:], at)
+	at = shortwords.Read(words[:len(sides)*sideWords], sizes[tradeWords/2:], at)
 	t.sides[1] = state.OpenInstruction{}
 	t.fold()
 	for i, start := 0, uint64(0); i < len(sides); i++ {
@@ -124,20 +118,6 @@ func (r *record) unpack(t *trade) *trade {
 		sides[i].Body, start = unsafe.Slice((*byte)(unsafe.Add(at, start)), own[sideWords-1]), start+own[sideWords-1]
 	}
 	return t
-}
-
-// masks keep so many of a word's bytes.
-var masks = [16]uint64{0, 1<<8 - 1, 1<<16 - 1, 1<<24 - 1, 1<<32 - 1, 1<<40 - 1, 1<<48 - 1, 1<<56 - 1, 1<<64 - 1}
-
-// readWords fills an even number of words, and returns where their bytes end.
-func readWords(words []uint64, sizes []byte, at unsafe.Pointer) unsafe.Pointer {
-	for i, both := range sizes[:len(words)/2] {
-		pair, second := (*[2]uint64)(words[2*i:]), unsafe.Add(at, both&15)
-		pair[0] = binary.LittleEndian.Uint64((*[8]byte)(at)[:]) & masks[both&15]
-		pair[1] = binary.LittleEndian.Uint64((*[8]byte)(second)[:]) & masks[both>>4]
-		at = unsafe.Add(second, both>>4)
-	}
-	return at
 }
 
 // prefetch asks for what unpack will read. The record may be nil.

@@ -160,22 +160,48 @@ func (t *recordTable) dropRemoved(leaf *digitNode) {
 
 // from yields the records from a number on, in order, and fetches them ahead. The table must not change meanwhile.
 func (t *recordTable) from(first uint64) iter.Seq2[[1]uint64, *record] {
-	return func(yield func([1]uint64, *record) bool) { t.root.ascend(t.shift, 0, first, yield) }
+	return func(yield func([1]uint64, *record) bool) { t.root.ascend(&noDigits, t.shift, 0, first, yield) }
 }
 
-// ascend takes the lowest number that the node could have.
-func (n *digitNode) ascend(shift uint, lowest, first uint64, yield func([1]uint64, *record) bool) (more bool) {
-	const ahead = 4
+// ascend takes the node after this one, and the lowest number that this one could have.
+func (n *digitNode) ascend(next *digitNode, shift uint, lowest, first uint64, yield func([1]uint64, *record) bool) (more bool) {
+	const ahead = 12
 	for at, left := 0, n.present; left != 0; at, left = at+1, left&(left-1) {
 		number := lowest | uint64(bits.TrailingZeros64(left))<<shift
 		switch {
 		case number>>shift < first>>shift:
 		case shift > 0:
-			if !n.children[at].ascend(shift-digitBits, number, first, yield) {
+			if !n.children[at].ascend(&n.children[min(at+1, len(n.children)-1)], shift-digitBits, number, first, yield) {
 				return false
 			}
 		case n.live&left&-left != 0:
-			if n.records[min(at+ahead, len(n.records)-1)].prefetch(); !yield([1]uint64{number}, n.records[at]) {
+			if later := at + ahead; later < len(n.records) {
+				n.records[later].prefetch()
+			} else if later -= len(n.records); later < len(next.records) {
+				next.records[later].prefetch()
+			}
+			if !yield([1]uint64{number}, n.records[at]) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// sample yields one record in so many, and reads none.
+func (t *recordTable) sample(oneIn int) iter.Seq[*record] {
+	return func(yield func(*record) bool) { t.root.sample(oneIn, new(0), yield) }
+}
+
+func (n *digitNode) sample(oneIn int, passed *int, yield func(*record) bool) (more bool) {
+	for i := range n.children {
+		if !n.children[i].sample(oneIn, passed, yield) {
+			return false
+		}
+	}
+	for left := n.live; left != 0 && len(n.records) > 0; left &= left - 1 {
+		if *passed++; *passed == oneIn {
+			if *passed = 0; !yield(n.record(uint64(bits.TrailingZeros64(left)))) {
 				return false
 			}
 		}

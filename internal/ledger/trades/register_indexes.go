@@ -110,29 +110,50 @@ func (r *Register) index(old, next *trade) {
 }
 
 func (r *Register) indexAfresh() {
-	r.byRef, r.byMember = newRefIndex(r.refs), make([][]uint64, len(r.byMember))
-	type named struct {
-		key    instruction.RefKey
-		number uint64
-	}
-	fetched := make([]named, 0, 2*fetchedAtOnce)
-	flush := func() {
-		for _, ref := range fetched {
-			slot, contents := r.byRef.claim(ref.key, ref.number)
-			*slot = contents // Nobody else has this index yet.
-		}
-		fetched = fetched[:0]
-	}
+	indexer := r.beginIndexes(r.refs, nil)
 	for t := range r.from(0) {
-		for open := range t.withRequest {
-			r.byRef.prefetch(open.Newest.Key)
-			fetched = append(fetched, named{open.Newest.Key, t.number})
-		}
-		if r.indexMembers(t); len(fetched) >= fetchedAtOnce {
-			flush()
-		}
+		indexer.add(t)
 	}
-	flush()
+	indexer.flush()
+}
+
+// An indexer makes a register's indexes afresh. It enters refs some at a time, so that their misses of the cache overlap.
+type indexer struct {
+	register *Register
+	waiting  []waitingRef
+}
+
+type waitingRef struct {
+	key    instruction.RefKey
+	number uint64
+}
+
+// beginIndexes takes about how many refs there are, and how many trades each member has, if that is known. A trade has three refs
+// at most, so they fit even if only one of each was counted. The next change then makes the indexes afresh.
+func (r *Register) beginIndexes(refs int, trades memberCounts) *indexer {
+	r.byRef, r.byMember = newRefIndex(refs), make([][]uint64, max(len(r.byMember), len(trades)))
+	for member, count := range trades {
+		r.byMember[member] = make([]uint64, 0, count+count/8)
+	}
+	return &indexer{r, make([]waitingRef, 0, 2*fetchedAtOnce)}
+}
+
+func (x *indexer) add(t *trade) {
+	for open := range t.withRequest {
+		x.register.byRef.prefetch(open.Newest.Key)
+		x.waiting = append(x.waiting, waitingRef{open.Newest.Key, t.number})
+	}
+	if x.register.indexMembers(t); len(x.waiting) >= fetchedAtOnce {
+		x.flush()
+	}
+}
+
+func (x *indexer) flush() {
+	for _, ref := range x.waiting {
+		slot, contents := x.register.byRef.claim(ref.key, ref.number)
+		*slot = contents // Nobody else has this index yet.
+	}
+	x.waiting = x.waiting[:0]
 }
 
 // indexMembers appends a trade's number to the lists of its two members. It is called for trades in the order of their

@@ -17,6 +17,8 @@ type laggingSums struct {
 	// ready has been made up to next.
 	gathered, ready []addition
 	next            int
+	// isFilling says that nothing but changes come until endFilling. They are then made in bulk, and tell of no crossing.
+	isFilling bool
 }
 
 type addition struct {
@@ -44,6 +46,13 @@ func (s *laggingSums) add(position, quantity uint64, change int) (earlier crossi
 	if invariant.Enabled {
 		invariant.Check(quantity <= state.MaxPosition, "%d is added to a sum", quantity)
 	}
+	if s.isFilling {
+		if len(s.gathered) == hashtable.MostAdded {
+			s.makeGathered()
+		}
+		s.gathered = append(s.gathered, addition{position, int64(quantity) * int64(change)})
+		return crossing{}
+	}
 	if s.next < len(s.ready) || len(s.gathered) >= s.gatheredAtOnce() {
 		earlier = s.makeNext()
 	}
@@ -51,6 +60,47 @@ func (s *laggingSums) add(position, quantity uint64, change int) (earlier crossi
 		s.low.Prefetch(position)
 	}
 	return earlier
+}
+
+// beginFilling takes empty sums, and about how many positions they will have.
+func (s *laggingSums) beginFilling(positions int) {
+	if s.isFilling = true; positions > 0 {
+		s.low.Reserve(positions)
+	}
+}
+
+func (s *laggingSums) endFilling() {
+	if s.isFilling = false; len(s.gathered) > 0 {
+		s.makeGathered()
+	}
+}
+
+func (s *laggingSums) makeGathered() {
+	var positions, before [hashtable.MostAdded]uint64
+	for i, each := range s.gathered {
+		positions[i], before[i] = each.position, uint64(each.quantity)
+	}
+	hashtable.AddAll(&s.low, positions[:len(s.gathered)], before[:len(s.gathered)])
+	for i, each := range s.gathered {
+		if carried := (state.Supply{Low: before[i]}).ChangedBy(each.quantity).High; carried != 0 {
+			hashtable.Add(&s.high, each.position, carried)
+		}
+	}
+	s.gathered = s.gathered[:0]
+}
+
+// positions yields those whose sums are not zero, without the changes that have yet to be made.
+func (s *laggingSums) positions(yield func(uint64) bool) {
+	for position := range s.low.All() {
+		if !yield(position) {
+			return
+		}
+	}
+	for position := range s.high.All() {
+		if s.low.Get(position) == 0 && !yield(position) {
+			return
+		}
+	}
 }
 
 func (s *laggingSums) gatheredAtOnce() int {

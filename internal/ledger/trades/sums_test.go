@@ -53,3 +53,30 @@ func TestSumsThatLagComeToTheSame(t *testing.T) {
 		t.Errorf("%d words and %d positions are left", offsetting.Len(), crossed)
 	}
 }
+
+// Some sums take both words, some only the high one, and some pass below zero.
+func TestSumsThatAreFilledComeToTheSame(t *testing.T) {
+	random, want := rand.New(rand.NewPCG(1, 2)), map[uint64]state.Supply{}
+	var filled sums
+	filled.beginFilling(10)
+	for range 100_000 {
+		position, quantity, change := 1+random.Uint64N(5000), random.Uint64()>>1>>random.IntN(64), 1-2*(random.IntN(4)/3)
+		if position%2 == 0 {
+			quantity = 1 << 62
+		}
+		if want[position] = want[position].ChangedBy(int64(quantity) * int64(change)); want[position] == (state.Supply{}) {
+			delete(want, position)
+		}
+		filled.offset(position, quantity, change)
+	}
+	filled.endFilling()
+	for position := range filled.positions {
+		if sum, found := want[position]; !found || filled.Get(position) != sum {
+			t.Fatalf("position %d has %v, and not %v", position, filled.Get(position), sum)
+		}
+		delete(want, position)
+	}
+	if len(want) > 0 {
+		t.Errorf("%d positions are missing", len(want))
+	}
+}

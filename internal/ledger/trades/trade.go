@@ -125,15 +125,24 @@ func tradeOf(in *instruction.Instruction, body []byte, name state.Ref, from, to 
 
 // fill is tradeOf, for a trade that is zero. To copy what has just been written would wait for all earlier writes to reach the cache.
 func (t *trade) fill(in *instruction.Instruction, body []byte, name *state.Ref, from, to state.Party, calendar *genesis.Calendar) {
+	t.fillAssets(in)
+	t.optional.fill(&in.Schedule.Matching)
+	if t.fillTerms(in, body, name, from, to); in.Schedule.Due != 0 {
+		t.due = state.OnBusinessDay(in.Schedule.Due, *calendar)
+	}
+}
+
+func (t *trade) fillAssets(in *instruction.Instruction) {
+	t.bond, t.cash, t.whole.Quantity, t.whole.Amount = state.AssetCode(in.ISIN), state.AssetCode(in.Currency), in.Quantity, in.Amount
+}
+
+// fillTerms is the rest of fill but the due time. It is all that join needs of the receiver's side.
+func (t *trade) fillTerms(in *instruction.Instruction, body []byte, name *state.Ref, from, to state.Party) {
 	s := &in.Schedule
 	t.kind, t.traded, t.askedDue, t.giveUp = in.Kind, uint32(s.Traded), s.Due, cmp.Or(s.GiveUp, math.MaxInt64)
 	t.seller, t.buyer, t.members[0], t.members[1] = from, to, from.Member, to.Member
-	t.bond, t.cash, t.whole.Quantity, t.whole.Amount = state.AssetCode(in.ISIN), state.AssetCode(in.Currency), in.Quantity, in.Amount
 	t.agreed, t.priority, t.wait, t.partial = instruction.FromSide, s.Priority, s.Wait, s.Partial && from != to
-	if t.immediate = s.Due == 0 && s.GiveUp == 0 && !s.Wait; s.Due != 0 {
-		t.due = state.OnBusinessDay(s.Due, *calendar)
-	}
-	t.optional.fill(&s.Matching)
+	t.immediate = s.Due == 0 && s.GiveUp == 0 && !s.Wait
 	sender := from.Member
 	switch {
 	case in.Kind.Receives():
@@ -223,7 +232,7 @@ func joined(a, b *trade) trade {
 // join makes a deliverer's side the matched trade. That may wait, or settle in parts, only if both sides allow that.
 func (t *trade) join(b *trade) {
 	t.immediate, t.borrowed = t.immediate && b.immediate, t.borrowed || b.borrowed
-	t.sides[1], t.matched = b.sides[0], true
+	t.sides[1], t.matched, t.optional = b.sides[0], true, optionalTerms{}
 	t.agreed, t.held, t.followed = instruction.BothSides, t.held|b.held, t.followed || b.followed
 	t.giveUp, t.wait = min(t.giveUp, b.giveUp), t.wait && b.wait
 	if t.extras != nil || b.extras != nil {
