@@ -22,7 +22,7 @@ func newWorkloadCommand() *cobra.Command {
 		Short: "Generate a workload for `tidelab bench` from a seed",
 		Long: "Generate a stake table, opening positions, transfers and faults. The same flags always give the same files.\n\n" +
 			"Half of the transfers are DvP. A few accounts and bonds are far busier than the rest, and there are\n" +
-			"bursts, overdrafts, retries and reused refs. The scenarios from peak-day to black-start have their own\n" +
+			"bursts, overdrafts, retries and reused refs. The scenarios from peak-day to upgrade-day have their own\n" +
 			"defaults, which docs/specification/workloads.md lists.\n\nScenarios:\n" + listScenarios(),
 		Example: "  tidelab workload --out outage --validators 100 --scenario outage --victims region --means pause",
 		Args:    cobra.NoArgs,

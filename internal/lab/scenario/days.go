@@ -9,7 +9,7 @@ import (
 // The four days are the target: the ways in which a real depository is harder than a steady load with clean outages.
 // Unlike the other scenarios, each has its own sizes and its own market. Their faults come at fixed times.
 
-// daySizes turn the default recipe into each day's, and each disaster's.
+// daySizes turn the default recipe into that of each day, disaster and climb.
 var daySizes = map[string]func(*Recipe){
 	"peak-day":   func(r *Recipe) { r.Rate, r.BurstRate, r.Duration = 10_000, 25_000, 110*time.Second },
 	"night":      func(r *Recipe) { r.Rate, r.Dated, r.Duration = 5_000, 500_000, 150*time.Second },
@@ -27,6 +27,10 @@ var daySizes = map[string]func(*Recipe){
 		r.Rate, r.Chains, r.Duration = 10_000, 20, 130*time.Second
 	},
 	"black-start": func(r *Recipe) { r.Rate, r.Dated, r.Duration = 10_000, 1_000_000, 150*time.Second },
+
+	"rough-start": func(r *Recipe) { r.Rate, r.Dated, r.Duration = 10_000, 1_000_000, 150*time.Second },
+	"crowded-day": func(r *Recipe) { r.Rate, r.Relays, r.Duration = 3_000, 440, 150*time.Second },
+	"upgrade-day": func(r *Recipe) { r.Rate, r.Duration = 10_000, 120*time.Second },
 }
 
 // RecipeFor is DefaultRecipe with a scenario's own sizes. scale multiplies its rates, and its numbers of accounts,
