@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"testing"
 	"time"
 
@@ -228,4 +229,38 @@ func TestALiarACutOrASlowClockLeavesEachReadTheSameOrMakesItFail(t *testing.T) {
 			}
 		}))
 	}
+}
+
+func TestARepeatWaitsOutAStallLikeAFirstSubmission(t *testing.T) {
+	t.Parallel()
+	t.Run("of a minute", bubble.Test(func(t *testing.T) {
+		w := startChainWithArchives(t, 4, 1)
+		in := w.Transfer("kept", 1)
+		in.Schedule.Hold = true
+		in = signedBy(w, in, payer)
+		settleDirectly(w, in)
+		time.Sleep(5 * time.Second)
+		other := *in
+		other.Quantity++
+		c := startClient(t, Options{Genesis: w.Genesis, Nodes: nodesOf(w)})
+		var calls sync.WaitGroup
+		for name, call := range map[string]func() (*receipt.Receipt, error){
+			"a repeat": func() (*receipt.Receipt, error) {
+				return wait(t.Context(), in, []instruction.Signer{payer}, c.SubmitForFirst)
+			},
+			"a repeat without a key": func() (*receipt.Receipt, error) { return wait(t.Context(), in, nil, c.SubmitForFirst) },
+			"other terms": func() (*receipt.Receipt, error) {
+				return wait(t.Context(), &other, []instruction.Signer{payer}, c.SubmitForFirst)
+			},
+		} {
+			calls.Go(func() {
+				if got, err := outcomeOf(call()); err != nil || got != "on hold" {
+					t.Errorf("%s: %q, %v", name, got, err)
+				}
+			})
+		}
+		time.Sleep(time.Minute)
+		w.Run(250 * time.Millisecond)
+		calls.Wait()
+	}))
 }

@@ -54,6 +54,7 @@ func (c *Client) oldStepIn(it *item, r *receipt.Receipt, err error) *receipt.Rec
 }
 
 // answerWithNewest gives an item's caller the newest receipt of the instruction that has had a step. It returns at once.
+// Like any submission, and unlike a read, it waits out a stall for as long as the caller does.
 func (c *Client) answerWithNewest(it *item, step *receipt.Receipt) {
 	var once sync.Once
 	answer := func(newest *receipt.Receipt, failure error) {
@@ -69,13 +70,27 @@ func (c *Client) answerWithNewest(it *item, step *receipt.Receipt) {
 		})
 	}
 	stop := context.AfterFunc(it.ctx, func() { answer(nil, it.ctx.Err()) })
+	var hear func(*receipt.Receipt, error)
+	hear = func(newest *receipt.Receipt, failure error) {
+		if errors.Is(failure, ErrStale) && it.ctx.Err() == nil && c.ctx.Err() == nil {
+			c.askForNewest(it, step, hear)
+			return
+		}
+		stop()
+		answer(newest, failure)
+	}
+	c.askForNewest(it, step, hear)
+}
+
+// askForNewest makes one fresh read of an instruction that has had a step. It returns at once.
+func (c *Client) askForNewest(it *item, step *receipt.Receipt, hear func(*receipt.Receipt, error)) {
 	reader, hasKey := it.reader(&step.Instruction)
 	if !hasKey {
-		go func() { defer stop(); answer(c.askWithoutKey(it, step)) }()
+		go func() { hear(c.askWithoutKey(it, step)) }()
 		return
 	}
 	q := &inquiry{in: step.Instruction, found: step, asked: access.Moment(it.submittedAt), isMoot: func() bool { return it.ctx.Err() != nil }}
-	q.report = func(failure error) { stop(); answer(q.found, failure) }
+	q.report = func(failure error) { hear(q.found, failure) }
 	c.refs.inquire(reader, q)
 }
 

@@ -47,7 +47,7 @@ func (c *Client) Submit(ctx context.Context, in *instruction.Instruction, done f
 }
 
 // SubmitForFirst is like Submit, for a caller that won't wait for a trade that stays open. done gets the first receipt
-// that comes, which may be a step. A repeat's step is fresh, like a read, or done gets a *StaleStepError.
+// that comes, which may be a step. A repeat's step is fresh, even after a stall, or done gets a *StaleStepError.
 func (c *Client) SubmitForFirst(ctx context.Context, in *instruction.Instruction, done func(*receipt.Receipt, error), options ...SubmitOption) error {
 	return c.submit(caller{ctx: ctx, first: done}, in, options)
 }

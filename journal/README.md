@@ -1153,6 +1153,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1731](bugs/bug-1731-a-cancelled-sweep-was-not-renewed.md) | given an export, the renewal left out a cancelled or held sweep | mended |
 | [1732](bugs/bug-1732-a-caution-had-a-trade-paid-twice.md) | a caution told a desk to instruct anew a trade that then settled again | mended |
 | [1733](bugs/bug-1733-a-renewal-named-a-ref-twice.md) | after a second restart, a renewal named a ref twice | mended |
+| [1734](bugs/bug-1734-a-repeat-gave-up-in-a-backlog.md) | a repeat gave up in a backlog, though its caller still waited | mended |
 
 | What no design can mend | |
 |---|---|

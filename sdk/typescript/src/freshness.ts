@@ -26,8 +26,8 @@ export class Freshness {
   }
 
   /** reach returns once the client has verified a fresh block, so that no older answer counts. It asks the nodes in turn, without waiting for a silent one. */
-  async reach(signal?: AbortSignal, from = this.nodes.line): Promise<void> {
-    const [open, calls, lateAt] = [new Set<string>(), new AbortController(), performance.now() + patienceMs];
+  async reach(signal?: AbortSignal, from = this.nodes.line, withinMs = patienceMs): Promise<void> {
+    const [open, calls, lateAt] = [new Set<string>(), new AbortController(), performance.now() + withinMs];
     let [failure, wake]: [unknown, () => void] = [undefined, () => {}];
     let isFreshForNode = this.askedMs === 0;
     const isReached = () => isFreshForNode && this.accepts(this.nodes.newest);

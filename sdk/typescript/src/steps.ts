@@ -42,11 +42,12 @@ async function inHistory(nodes: Nodes, reader: Signer, step: Step, signal: Abort
   return newest;
 }
 
-/** newestReceipt gives that of the instruction which has had a step, as of a fresh block, or throws Undecided. */
+/** newestReceipt gives that of the instruction which has had a step, as of a fresh block, or throws Undecided.
+ * Like any submission, and unlike a read, it waits out a stall for as long as the caller does. */
 export async function newestReceipt(nodes: Nodes, freshness: Freshness, reader: Signer, step: Step, signal: AbortSignal): Promise<Receipt> {
   if (freshness.askedMs === 0) return step;
   try {
-    await freshness.reach(signal);
+    await freshness.reach(signal, nodes.line, Infinity);
     return (await atCredibleNodes(nodes, reader, step, signal)) ?? (await inHistory(nodes, reader, step, signal));
   } catch (cause) {
     nodes.stopped.throwIfAborted();

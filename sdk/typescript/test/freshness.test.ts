@@ -1,6 +1,8 @@
 import assert from "node:assert/strict";
 import { mock, test } from "node:test";
-import { Client, type Post, Stale, Verifier } from "../src/index.js";
+import { Freshness } from "../src/freshness.js";
+import { Client, type Post, Stale, type Step, Undecided, Verifier } from "../src/index.js";
+import { newestReceipt } from "../src/steps.js";
 import { toBase64 } from "../src/wire.js";
 import { cases, genesis } from "./files.js";
 
@@ -49,4 +51,14 @@ test("a statement for which no height is given is of a fresh block", async (t) =
   clock.mock.mockImplementation(() => dueMs);
   await assert.rejects(ask(false), Stale);
   await assert.rejects(ask(true), { message: "it asks for height 1." });
+});
+
+test("the answer for a ref that other terms have used waits out a stall", async (t) => {
+  let elapsedMs = 0;
+  t.mock.method(Date, "now", () => dueMs);
+  t.mock.method(performance, "now", () => (elapsedMs += 20_000));
+  const { nodes } = new Client({ genesis, nodes: [node], post: postAt(block.height) }) as any;
+  const [signer, signal] = [{ member: 1n, keyVersion: 0n, sign: () => new Uint8Array(64) }, AbortSignal.timeout(500)];
+  await assert.rejects(newestReceipt(nodes, new Freshness(nodes, false), signer, { block } as Step, signal), Undecided);
+  assert.ok(signal.aborted, "it gave up before its caller did");
 });
