@@ -14,6 +14,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/hugepages"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/rowlog"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
 
@@ -150,9 +151,12 @@ func BenchmarkBlackStart(b *testing.B) {
 	small := Block{Time: s.now, Bodies: s.rows(1000), Valid: true}
 	report(processorTime("small", func() { s.Apply(small) }), "small-block-ms", time.Millisecond, 1)
 	report(processorTime("undo", s.Undo), "undo-ms", time.Millisecond, 1)
-	snapshot := s.Snapshot()
-	report(processorTime("head", func() { snapshot.head() }), "checkpoint-head-ms", time.Millisecond, 1)
-	snapshot.Release()
+	discard := func(rowlog.Hash, []byte) {}
+	first, second := s.Snapshot(), s.Snapshot()
+	saved := first.Save(first.SaveFirst(discard), discard)
+	report(processorTime("checkpoint", func() { second.Save(saved, discard) }), "idle-checkpoint-ms", time.Millisecond, 1)
+	first.Release()
+	second.Release()
 	b.ReportMetric(float64(s.tip().Agenda.Len()), "events")
 
 	var night time.Duration

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/internal/ledger/rowlog"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/rule"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
 
@@ -40,15 +41,26 @@ func (s *Snapshot) SaveFirst(keep rowlog.Keep) Saved {
 // that the other doesn't list, and perhaps some that it does.
 func (s *Snapshot) Save(previous Saved, keep rowlog.Keep) Saved {
 	c, books := &Checkpoint{Height: s.at.Height, number: previous.number + 1}, s.summarise(previous)
-	for i, section := range s.head() {
-		c.head[i] = rowlog.Cut(section, keep)
-	}
+	c.head = s.saveHead(previous, keep)
 	c.books = rowlog.Cut(encodeSummaries(books, c.Height), keep)
 	for i, t := range tables {
 		c.logs[i] = previous.logs[i].Next(c.Height, t.changed(s, previous.Snapshot), func(key uint64) rowlog.Rows { return t.from(s, key) }, keep)
 	}
 	s.room = entryRoom{}
 	return Saved{s, c, books}
+}
+
+// saveHead cuts the same bytes in every version, but not at the same places.
+func (s *Snapshot) saveHead(previous Saved, keep rowlog.Keep) (pieces [len(head{})][]rowlog.Piece) {
+	sections, events := s.head, []rowlog.Piece(nil)
+	if rule.CheckpointsShareTheAgenda.HoldsIn(s.at.amendments.Epoch.Version) {
+		sections, events = s.headBeforeEvents, s.at.Agenda.SaveEvents(&previous.at.Agenda, previous.Checkpoint.head[restSection], keep)
+	}
+	for i, section := range sections() {
+		pieces[i] = rowlog.Cut(section, keep)
+	}
+	pieces[restSection] = append(pieces[restSection], events...)
+	return pieces
 }
 
 // Pieces returns all that the checkpoint lists. Here and below, a piece may come twice.

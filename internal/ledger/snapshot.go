@@ -70,7 +70,16 @@ func (s *Snapshot) Write(w io.Writer) (err error) {
 // memory of refs, and the rest. loading.load reads them.
 type head [3][]byte
 
+// restSection is the last. It ends with the agenda's events, of which a backlog makes millions.
+const restSection = len(head{}) - 1
+
 func (s *Snapshot) head() head {
+	h := s.headBeforeEvents()
+	h[restSection] = s.at.Agenda.AppendEvents(h[restSection], 0, s.at.Agenda.Len())
+	return h
+}
+
+func (s *Snapshot) headBeforeEvents() head {
 	times, remembered, rest := codec.NewEncoder(), codec.NewEncoder(), codec.NewEncoder()
 	times.Numbers(uint64(s.at.Time), uint64(s.at.Clock))
 	trades.Encode(times, s.at.register)

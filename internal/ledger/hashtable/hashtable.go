@@ -109,15 +109,6 @@ func (t *Map[Value]) SetAt(at Spot, key uint64, value Value) {
 	t.setAt(int(at), slot[Value]{key, value})
 }
 
-// Keys yields them in an order that differs between nodes.
-func (t *Map[Value]) Keys(yield func(uint64) bool) {
-	for i := range t.slots {
-		if !t.slots[i].isEmpty() && !yield(t.slots[i].key) {
-			return
-		}
-	}
-}
-
 // Add adds to a key's number, and returns what that was.
 func Add[Number int | uint64](t *Map[Number], key uint64, more Number) (before Number) {
 	t.makeRoom()

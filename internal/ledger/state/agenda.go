@@ -2,9 +2,11 @@ package state
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/codec"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/rowlog"
 )
 
 // Instructions don't wait for the settlement clock. While it is behind, what they do is noted on its agenda, and it
@@ -138,16 +140,16 @@ func (u *Update) Retract() (last Event) {
 // PassEvent takes the first event off the agenda.
 func (u *Update) PassEvent() {
 	u.Agenda.count(u.Agenda.Next(), -1)
-	u.summedLeads().pass(&u.Agenda.events)
+	u.summedLeads().pass()
 	u.Agenda.events.pass()
 }
 
 // summedLeads is the way to the leads for whoever reads them.
-func (u *Update) summedLeads() *leads {
+func (u *Update) summedLeads() summedLeads {
 	if u.leads.summed < u.Agenda.events.end {
 		u.leads.catchUp(&u.Agenda.events)
 	}
-	return &u.leads
+	return summedLeads{&u.leads, &u.Agenda.events}
 }
 
 // noteChange puts a change on the agenda if an instruction has made it ahead of the clock, and reports whether it did.
@@ -167,9 +169,9 @@ func (u *Update) leadOf(f Figure) lead {
 }
 
 // reachLead asks for the memory that leadOf will take.
-func (u *Update) reachLead(p Party, asset uint32) {
+func (u *Update) reachLead(p Party, asset uint32, kind Figure) {
 	if u.OnClock {
-		u.leads.prefetch(Place{p.Member, Position{p.Account, asset}}.Figure())
+		u.leads.byFigure.aim(kind | Place{p.Member, Position{p.Account, asset}}.Figure())
 	}
 }
 
@@ -187,13 +189,27 @@ func (u *Update) OwedAsOfNow(at Place, present Supply) Supply {
 	return present.Following(u.summedLeads().wideNet(OwedFigure|at.Figure()), Supply{})
 }
 
+// EncodeAgenda writes all but the events, which must follow it: see AppendEvents.
 func EncodeAgenda(e codec.Encoder, a agenda) {
-	e.Numbers(a.Yielding.number()<<paceBits | a.Pace.number())
-	e.Number(a.Len())
-	for number := a.events.first; number < a.events.end; number++ {
-		event := a.events.at(number).event()
-		e.Numbers(uint64(event.Kind), event.Subject, uint64(event.Value))
+	e.Numbers(a.Yielding.number()<<paceBits|a.Pace.number(), uint64(a.Len()))
+}
+
+// AppendEvents appends the encoding of the events between two indexes.
+func (a *agenda) AppendEvents(out []byte, first, end int) []byte {
+	const usualSize = 16
+	out = slices.Grow(out, usualSize*(end-first))
+	for number := a.events.first + first; number < a.events.first+end; number++ {
+		e := a.events.at(number)
+		out = binary.AppendUvarint(binary.AppendUvarint(append(out, byte(e.kind)), e.subject), uint64(e.value))
 	}
+	return out
+}
+
+// SaveEvents makes pieces of them. It takes the agenda of the previous checkpoint, and pieces that end with that one's.
+func (a *agenda) SaveEvents(previous *agenda, earlier []rowlog.Piece, keep rowlog.Keep) []rowlog.Piece {
+	const eventsOfPiece = 1 << 15 // An event takes at most 21 bytes.
+	encode := func(first, end int) []byte { return a.AppendEvents(nil, first, end) }
+	return rowlog.NextQueue(earlier, a.events.first-previous.events.first, a.Len(), eventsOfPiece, encode, keep)
 }
 
 func DecodeAgenda(d *codec.Decoder, at *Version) (a agenda) {

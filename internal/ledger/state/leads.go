@@ -1,8 +1,6 @@
 package state
 
 import (
-	"math/bits"
-
 	"github.com/tidewater-clearing/tidewater/internal/invariant"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/hashtable"
 )
@@ -41,13 +39,8 @@ type stacking struct {
 
 // leads sums up the newest block's agenda.
 type leads struct {
-	byFigure  hashtable.Map[lead]
+	byFigure  leadTable
 	overflows hashtable.Map[overflow]
-	// room is how many figures byFigure was last made for.
-	room int
-	// mayLead has a bit for the hash of each figure there, and for some that have left. The clock asks about four positions
-	// of each trade, mostly in vain, and this is small enough to stay in the cache.
-	mayLead []uint64
 	// The events from origin up to summed have been stacked, and count unless the clock has passed them.
 	origin, summed int
 }
@@ -55,81 +48,57 @@ type leads struct {
 // noLeads has yet to sum up any of an agenda.
 func noLeads(events *tape) leads { return leads{origin: events.first, summed: events.first} }
 
-func (l *leads) bitOf(f Figure) (word *uint64, bit uint64) {
-	at, _ := bits.Mul64(hashtable.Scramble(uint64(f)), uint64(64*len(l.mayLead)))
-	return &l.mayLead[at/64], 1 << (at % 64)
+// summedLeads are leads that have been brought up to date with their events.
+type summedLeads struct {
+	*leads
+	events *tape
 }
 
-func (l *leads) mayHave(f Figure) bool {
-	if l.byFigure.Len() == 0 {
-		return false
-	}
-	word, bit := l.bitOf(f)
-	return *word&bit != 0
-}
-
-func (l *leads) of(f Figure) lead {
-	if !l.mayHave(f) {
-		return lead{}
-	}
-	return l.byFigure.Get(uint64(f))
-}
-
-func (l *leads) prefetch(f Figure) {
-	if l.mayHave(f) {
-		l.byFigure.Prefetch(uint64(f))
-	}
-}
+func (l summedLeads) of(f Figure) lead { return l.byFigure.get(f, l.events) }
 
 func widened(net int64) Supply { return Supply{High: uint64(net >> 63), Low: uint64(net)} }
 
 // wideNet returns a figure's net in two's complement. For what is owed, one word would not hold it.
-func (l *leads) wideNet(f Figure) Supply {
+func (l summedLeads) wideNet(f Figure) Supply {
 	net := widened(l.of(f).net)
 	net.High += l.overflows.Get(uint64(f)).net
 	return net
 }
 
-func (l *leads) wideFallen(f Figure) Supply {
+func (l summedLeads) wideFallen(f Figure) Supply {
 	return Supply{High: l.overflows.Get(uint64(f)).fallen, Low: l.of(f).fallen}
 }
 
-// eventsAhead is how long before its turn an event asks for its figure's lead.
-const eventsAhead = 12
+// eventsApart is how many events are seen to between two steps that fetch a lead, and its use.
+const eventsApart = 8
 
-func (l *leads) prefetchFor(events *tape, number int) {
-	if events.first <= number && number < events.end {
-		if e := events.at(number); e.kind == Changed {
-			l.byFigure.Prefetch(e.subject)
-		}
+// fetchAhead takes the event in hand, and the direction in which the next are.
+func (l *leads) fetchAhead(events *tape, number, direction int) {
+	if f, is := events.changeAt(number + 2*eventsApart*direction); is {
+		l.byFigure.aim(f)
+	}
+	if f, is := events.changeAt(number + eventsApart*direction); is {
+		l.byFigure.reach(f, events)
 	}
 }
 
 // catchUp sums up the events that are new.
 func (l *leads) catchUp(events *tape) {
 	for ; l.summed < events.end; l.summed++ {
-		l.prefetchFor(events, l.summed+eventsAhead)
-		if e := events.at(l.summed); e.kind == Changed {
-			ahead, spot := l.count(e, 1)
-			ahead.stack(events, l.summed)
-			l.store(e, spot, ahead)
-		}
+		l.fetchAhead(events, l.summed, 1)
+		l.count(events, l.summed, 1, func(ahead lead, _ *entry) lead { return ahead.stacked(events, l.summed) })
 	}
 }
 
-// pass leaves out the first event, once all have been summed up.
-func (l *leads) pass(events *tape) {
-	l.prefetchFor(events, events.first+eventsAhead)
-	if e := events.at(events.first); e.kind == Changed {
-		ahead, spot := l.count(e, -1)
-		ahead.unspent -= e.left()
-		l.store(e, spot, ahead)
-	}
-	if events.first+1 == events.end {
+// pass leaves out the first event.
+func (l summedLeads) pass() {
+	l.fetchAhead(l.events, l.events.first, 1)
+	l.count(l.events, l.events.first, -1, lead.without)
+	if l.events.first+1 == l.events.end {
 		if invariant.Enabled {
-			invariant.Check(l.byFigure.Len() == 0, "%d figures are ahead of a clock with no agenda", l.byFigure.Len())
+			invariant.Check(l.byFigure.refs.Len() == 0, "%d figures are ahead of a clock with no agenda", l.byFigure.refs.Len())
 		}
-		*l = leads{origin: l.origin, summed: l.summed}
+		*l.leads = leads{origin: l.origin, summed: l.summed}
 	}
 }
 
@@ -140,63 +109,35 @@ func (l *leads) revert(newest, parent *tape) {
 		*l = noLeads(parent)
 		return
 	}
-	both := parent.joinedTo(newest)
-	for ; l.summed > parent.end; l.summed-- {
-		l.prefetchFor(&both, l.summed-1-eventsAhead)
-		if e := both.at(l.summed - 1); e.kind == Changed {
-			ahead, spot := l.count(e, -1)
-			ahead.unstack(&both, l.summed-1, newest.first)
-			l.store(e, spot, ahead)
-		}
+	both := new(parent.joinedTo(newest))
+	for l.summed > parent.end {
+		l.summed--
+		l.fetchAhead(both, l.summed, -1)
+		l.count(both, l.summed, -1, func(ahead lead, _ *entry) lead { return ahead.unstacked(both, l.summed, newest.first) })
 	}
 	for number := parent.first; number < newest.first; number++ {
-		l.prefetchFor(parent, number+eventsAhead)
-		if e := parent.at(number); e.kind == Changed {
-			ahead, spot := l.count(e, 1)
-			if e.left() > 0 {
-				ahead.unspent, ahead.latest = ahead.unspent+e.left(), max(ahead.latest, number)
-			}
-			l.store(e, spot, ahead)
-		}
+		l.fetchAhead(parent, number, 1)
+		l.count(parent, number, 1, func(ahead lead, e *entry) lead { return ahead.with(e, number) })
 	}
 }
 
-// count returns a figure's lead with a change added to its sums, or taken off them if sign is -1. The caller must store that.
-func (l *leads) count(e *entry, sign int64) (lead, hashtable.Spot) {
-	if l.byFigure.Len() >= l.room {
-		l.grow()
+// count adds an event to its figure's sums if it is a change, or takes it off them if sign is -1. restack sees to the credits.
+func (l *leads) count(events *tape, number int, sign int64, restack func(lead, *entry) lead) {
+	e := events.at(number)
+	if e.kind != Changed {
+		return
 	}
-	ahead, spot := l.byFigure.Seek(e.subject)
-	if ahead == (lead{}) {
-		word, bit := l.bitOf(Figure(e.subject))
-		*word |= bit
-	}
+	ahead, spot := l.byFigure.seek(Figure(e.subject), events)
 	net, fallen := widened(ahead.net).ChangedBy(sign*e.value), Supply{Low: ahead.fallen}.ChangedBy(-sign*min(e.value, 0))
 	ahead.net, ahead.fallen = int64(net.Low), fallen.Low
 	if more := (overflow{net.High - widened(ahead.net).High, fallen.High}); more != (overflow{}) {
 		before := l.overflows.Get(e.subject)
 		l.overflows.Set(e.subject, overflow{before.net + more.net, before.fallen + more.fallen})
 	}
-	return ahead, spot
-}
-
-func (l *leads) store(e *entry, spot hashtable.Spot, ahead lead) {
-	if ahead.unspent == 0 {
+	if ahead = restack(ahead, e); ahead.unspent == 0 {
 		ahead.latest = 0
 	}
-	l.byFigure.SetAt(spot, e.subject, ahead)
-}
-
-// grow doubles the room. By itself a large table grows by a third, which would take far more fresh memory in all.
-func (l *leads) grow() {
-	const leastRoom, figuresPerWord = 32, 8
-	l.room = max(2*l.byFigure.Len(), leastRoom)
-	l.byFigure.Reserve(l.room - l.byFigure.Len())
-	l.mayLead = make([]uint64, l.room/figuresPerWord)
-	for f := range l.byFigure.Keys {
-		word, bit := l.bitOf(Figure(f))
-		*word |= bit
-	}
+	l.byFigure.store(spot, Figure(e.subject), ahead, number, sign > 0)
 }
 
 // left returns what is left of an event's credit.
@@ -207,12 +148,25 @@ func (e *entry) left() uint64 {
 	return e.amount
 }
 
-// stack puts a credit on top, or has a debit spend from the top.
-func (l *lead) stack(events *tape, number int) {
+// without leaves out the credit of an event that the clock passes, and with is the reverse.
+func (l lead) without(e *entry) lead {
+	l.unspent -= e.left()
+	return l
+}
+
+func (l lead) with(e *entry, number int) lead {
+	if e.left() > 0 {
+		l.unspent, l.latest = l.unspent+e.left(), max(l.latest, number)
+	}
+	return l
+}
+
+// stacked puts a credit on top, or has a debit spend from the top.
+func (l lead) stacked(events *tape, number int) lead {
 	e := events.at(number)
 	if e.stacking = (stacking{below: uint32(number - l.latest)}); e.event().IsCredit() {
 		e.amount, l.unspent, l.latest = uint64(e.value), l.unspent+uint64(e.value), number
-		return
+		return l
 	}
 	e.amount = min(uint64(-e.value), l.unspent)
 	l.unspent -= e.amount
@@ -220,18 +174,19 @@ func (l *lead) stack(events *tape, number int) {
 		top := events.at(l.latest)
 		if debit < top.amount {
 			top.amount -= debit
-			return
+			return l
 		}
 		debit, top.isSpent, l.latest = debit-top.amount, true, l.latest-int(top.below)
 	}
+	return l
 }
 
-// unstack is the reverse, for the last event that was stacked. The credits before the first have been passed since, and don't count.
-func (l *lead) unstack(events *tape, number, first int) {
+// unstacked is the reverse, for the last event that was stacked. The credits before the first have been passed since, and don't count.
+func (l lead) unstacked(events *tape, number, first int) lead {
 	e := events.at(number)
 	if l.latest = number - int(e.below); e.event().IsCredit() {
 		l.unspent -= e.amount
-		return
+		return l
 	}
 	for debit, next := e.amount, l.latest; debit > 0; {
 		credit, spent := events.at(next), debit
@@ -245,4 +200,5 @@ func (l *lead) unstack(events *tape, number, first int) {
 		}
 		debit, next = debit-spent, next-int(credit.below)
 	}
+	return l
 }

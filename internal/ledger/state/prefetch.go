@@ -97,8 +97,8 @@ func (u *Update) ReachExchange(seller, buyer Party, bond, cash uint64) {
 	bondIndex, cashIndex := u.indexesOf(bond, cash)
 	u.Books[seller.Member].table(seller.Account).prefetch(bondIndex, cashIndex)
 	u.Books[buyer.Member].table(buyer.Account).prefetch(bondIndex, cashIndex)
-	if u.reachLead(seller, bondIndex); bondIndex != cashIndex {
-		u.reachLead(buyer, cashIndex)
+	if u.reachLead(seller, bondIndex, 0); bondIndex != cashIndex {
+		u.reachLead(buyer, cashIndex, 0)
 	}
 }
 
@@ -108,7 +108,8 @@ func (u *Update) ResolvePosition(key PositionKey) { u.Books[key.Member].prefetch
 func (u *Update) ReachPosition(key PositionKey) {
 	asset := u.Assets.Index(key.Asset)
 	u.Books[key.Member].table(key.Account).prefetch(asset, asset)
-	u.reachLead(key.Party, asset)
+	u.reachLead(key.Party, asset, 0)
+	u.reachLead(key.Party, asset, OwedFigure)
 }
 
 func (b *Book) prefetchExtent(account uint64) {

@@ -30,6 +30,15 @@ func (t *tape) at(number int) *entry {
 	return &t.reels[number>>reelBits-t.first>>reelBits][number&(1<<reelBits-1)]
 }
 
+// changeAt returns the figure that an event has changed, if there is such an event.
+func (t *tape) changeAt(number int) (_ Figure, is bool) {
+	if number < t.first || number >= t.end {
+		return 0, false
+	}
+	e := t.at(number)
+	return Figure(e.subject), e.kind == Changed
+}
+
 func (t *tape) add(e Event) {
 	if t.end>>reelBits-t.first>>reelBits == len(t.reels) {
 		t.reels = append(t.reels, new(reel))

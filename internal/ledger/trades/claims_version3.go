@@ -96,7 +96,7 @@ func (x *Run) claimedBeside(t *trade, leg movement) uint64 {
 		parts -= leg.quantity
 	}
 	if parts > 0 && x.Protocol >= 3 { // Only the trades that are due sooner can be netted by then.
-		sooner, _ := x.queues.pressureOn(leg.from, t.due-1)
+		sooner := x.queues.pressedFrom(leg.from, t.due-1)
 		parts = min(parts, sooner)
 	}
 	return parts

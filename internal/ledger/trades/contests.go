@@ -19,7 +19,11 @@ func (x *Run) contests(t *trade) (contested bool) {
 		return true
 	}
 	for leg := range t.moving {
-		held, r := x.Balance(leg.from), x.reachOn(leg.from, leg.from.Asset == t.cash)
+		held, isCash := x.Balance(leg.from), leg.from.Asset == t.cash
+		if r := x.takenFrom(leg.from, isCash); held >= leg.quantity && held-leg.quantity >= r.byTrades+r.byOthers {
+			continue // Most leave enough, and then it doesn't matter what the backlog brings.
+		}
+		r := x.reachOn(leg.from, isCash)
 		most := held + r.brought
 		if r.brought > 0 && x.Protocol < 4 { // That takes any credit to be enough for anything.
 			most = math.MaxUint64

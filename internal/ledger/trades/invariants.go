@@ -34,8 +34,8 @@ func (x *Run) CheckInvariants() {
 	for t := range x.register.from(0) {
 		invariant.Check(q.unagreed.Get(t.pair()) == rebuilt.unagreed.Get(t.pair()), "the unagreed trades beside trade %d are miscounted", t.number)
 		for leg := range t.owing {
-			taken, brought := q.pressureOn(leg.from, q.pressure.horizon)
-			wanted, expected := rebuilt.pressureOn(leg.from, q.pressure.horizon)
+			taken, brought := q.pressedFrom(leg.from, q.pressure.horizon), q.pressedTo(leg.from, q.pressure.horizon)
+			wanted, expected := rebuilt.pressedFrom(leg.from, q.pressure.horizon), rebuilt.pressedTo(leg.from, q.pressure.horizon)
 			isSame := q.countCredited(leg.to.Member, q.pressure.horizon) == rebuilt.countCredited(leg.to.Member, q.pressure.horizon)
 			invariant.Check(taken == wanted && brought == expected && isSame, "the pressure beside trade %d is miscounted", t.number)
 			kept, made := &q.debts, &rebuilt.debts

@@ -42,23 +42,21 @@ func (x *Run) Reach(p *state.Prepared) {
 	}
 	x.Update.Reach(p, maySettle)
 	if from, to := p.FromGuess.Party, p.ToGuess.Party; x.Overtaking && maySettle {
-		x.reachAhead(from, to, p.Bond)
-		if p.Bond != 0 {
-			from, to = to, from
+		if x.reachAhead(from, p.Bond); p.Bond != 0 {
+			from = to
 		}
-		x.reachAhead(from, to, p.Cash)
+		x.reachAhead(from, p.Cash)
 	}
 }
 
-// reachAhead asks what the backlog may do to a leg's first position, and how far both are ahead of the clock.
-func (x *Run) reachAhead(from, to state.Party, asset uint64) {
+// reachAhead asks what the backlog may take from a position that the instruction debits.
+func (x *Run) reachAhead(from state.Party, asset uint64) {
 	short := x.queues.debts.assets.all.Get(asset)
 	if asset == 0 || short == 0 {
 		return
 	}
 	for _, f := range [...]*flows{&x.queues.pressure.due, &x.queues.pressure.night.flows} {
 		f.out.low.Prefetch(from.Word()<<shortAssetBits | short)
-		f.in.low.Prefetch(from.Word()<<shortAssetBits | short)
 	}
 }
 

@@ -183,14 +183,23 @@ func (q *Queues) pressing(time int64) (all [3]*flows, count int) {
 	return all, count
 }
 
-// pressureOn returns the most that the trades which are due by some time may take from a position, and bring to it.
-func (q *Queues) pressureOn(key state.PositionKey, time int64) (taken, brought uint64) {
+// pressedFrom returns the most that the trades which are due by some time may take from a position, and pressedTo bring to it.
+func (q *Queues) pressedFrom(key state.PositionKey, time int64) (taken uint64) {
 	word := q.debts.wordOf(key)
 	all, sums := q.pressing(time)
 	for _, f := range all[:sums] {
-		taken, brought = min(taken+capped(f.out.Get(word)), state.MaxPosition), min(brought+capped(f.in.lagged(word)), state.MaxPosition)
+		taken = min(taken+capped(f.out.Get(word)), state.MaxPosition)
 	}
-	return taken, brought
+	return taken
+}
+
+func (q *Queues) pressedTo(key state.PositionKey, time int64) (brought uint64) {
+	word := q.debts.wordOf(key)
+	all, sums := q.pressing(time)
+	for _, f := range all[:sums] {
+		brought = min(brought+capped(f.in.lagged(word)), state.MaxPosition)
+	}
+	return brought
 }
 
 // countCredited counts a member's positions that those trades may credit. One that a held trade credits too counts twice.

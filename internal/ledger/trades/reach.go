@@ -16,28 +16,46 @@ type reach struct {
 	brought uint64
 }
 
-func (x *Run) reachOn(key state.PositionKey, isCash bool) (r reach) {
-	if r.byTrades, r.brought = x.queues.pressureOn(key, x.Now); !isCash {
+func (x *Run) reachOn(key state.PositionKey, isCash bool) reach {
+	r := x.takenFrom(key, isCash)
+	r.brought = x.broughtTo(key, isCash)
+	return r
+}
+
+// takenFrom is reachOn, but leaves out what may be brought.
+func (x *Run) takenFrom(key state.PositionKey, isCash bool) (r reach) {
+	if r.byTrades = x.queues.pressedFrom(key, x.Now); !isCash {
 		return r
 	}
 	d, due := &x.queues.debts, x.BondWatcher.Due()
-	word, risks := d.wordOf(key), d.risksOf(key.Member)
-	sweeps := d.sweeps.Len() > 0 && min(x.Hours().NextCutOff(x.Clock-1), x.NextChangeOfHours(x.Clock-1)) <= x.Now
-	claimed := x.claimable(key.Member, key.Asset)
+	risks, claimed := d.risksOf(key.Member), x.claimable(key.Member, key.Asset)
 	r.byOthers = min(due.Debits[key]+claimed, state.MaxPosition)
-	if due.Currencies[key.Asset] || claimed > 0 || x.mayUnlockCash() || sweeps && d.swept.Get(word) > 0 {
-		r.brought = state.MaxPosition
-	}
-	if _, paysOut := due.Debits[key]; paysOut && risks.issues > 0 || sweeps && d.sweeps.Get(word) > 0 {
+	if _, paysOut := due.Debits[key]; paysOut && risks.issues > 0 || x.maySweep() && d.sweeps.Get(d.wordOf(key)) > 0 {
 		r.byOthers = state.MaxPosition
 	}
 	if r.byTrades > 0 {
 		r.byOthers = x.withTolerance(r.byOthers, risks.purchases, key.Asset)
 	}
-	if r.brought > 0 && x.Protocol >= 4 {
-		r.brought = x.withTolerance(r.brought, d.purchases, key.Asset)
-	}
 	return r
+}
+
+func (x *Run) broughtTo(key state.PositionKey, isCash bool) uint64 {
+	brought := x.queues.pressedTo(key, x.Now)
+	if !isCash {
+		return brought
+	}
+	d, due := &x.queues.debts, x.BondWatcher.Due()
+	if due.Currencies[key.Asset] || x.claimable(key.Member, key.Asset) > 0 || x.mayUnlockCash() || x.maySweep() && d.swept.Get(d.wordOf(key)) > 0 {
+		brought = state.MaxPosition
+	}
+	if brought > 0 && x.Protocol >= 4 {
+		brought = x.withTolerance(brought, d.purchases, key.Asset)
+	}
+	return brought
+}
+
+func (x *Run) maySweep() bool {
+	return x.queues.debts.sweeps.Len() > 0 && min(x.Hours().NextCutOff(x.Clock-1), x.NextChangeOfHours(x.Clock-1)) <= x.Now
 }
 
 // withTolerance adds to an amount the most by which so many waiting purchases may match above their own.

@@ -63,6 +63,9 @@ const TransfersGoFirst Rule = 5
 // PaceAllowsForVotes lets the clock's budget grow though the votes are slow. Before, an outage kept it at its least.
 const PaceAllowsForVotes Rule = 5
 
+// CheckpointsShareTheAgenda keeps the clock's events in pieces that later checkpoints list again. Before, each wrote all of them.
+const CheckpointsShareTheAgenda Rule = 5
+
 // Version 5: locks and the register.
 
 // LocksTakeAllAccounts has a lock's buyer and its agent sign for all their accounts, since neither acts for any one of them.
