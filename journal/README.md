@@ -10,6 +10,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | The newest decisions, of release 0.4 | |
 |---|---|
 | [testing-release-0.4](testing-release-0.4.md) | What each test found, by rank, and how much of that a fix had caused |
+| [climbs](climbs.md) | A black start, a crowded day and an upgrade at full size: where their time went, and what the cures gained |
 | [recording-version-4](recording-version-4.md) | A recorded network and recorded days, so that no fix changes a released result |
 | [agents-log](agents-log.md) | A log of payments, and bonds that return only on evidence |
 | [close-out-as-a-review](close-out-as-a-review.md) | A close-out on the settlement clock, and a bound on the runs that are discarded |

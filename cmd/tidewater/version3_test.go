@@ -36,8 +36,10 @@ func TestTheRecordedNetworkOfVersion3UpgradesUnderLoadAndGoesOn(t *testing.T) {
 	m.expect("2", "status high-1500 --wait", settledReceipt)
 
 	stopLoad := m.keepPaying()
-	clitest.Self.Succeed(t, devnet, "upgrade --ref G-4 --version 5 --timeout 3m --key members/1.key")
-	clitest.Self.Succeed(t, devnet, "governance --wait --timeout 3m")
+	for _, version := range []int{4, 5} {
+		clitest.Self.Succeed(t, devnet, fmt.Sprintf("upgrade --ref G-%d --version %[1]d --timeout 3m --key members/1.key", version))
+		clitest.Self.Succeed(t, devnet, "governance --wait --timeout 3m")
+	}
 	if status := clitest.Self.Succeed(t, devnet, "status"); strings.Contains(status, "upgrade --version") {
 		t.Errorf("the upgrade has not been made:\n%s", status)
 	}
