@@ -20,6 +20,8 @@ type height struct {
 	inheritance
 	turns
 
+	// resultsAt is as ledgerNode.tipResultsAt last gave it. waveBeganAt is zero in the first wave.
+	resultsAt, waveBeganAt time.Time
 	// unsealedAt is when the tip was first seen attested without a seal.
 	unsealedAt time.Time
 	// request is the Request certificate that ended the last wave, or nil. givenUp is set once it is time to end the
@@ -76,6 +78,7 @@ func (h *height) restart(electorate chain.Electorate) {
 func (h *height) endWave(request *chain.Certificate) {
 	h.pacemaker.endWave(request.Iteration)
 	h.request, h.givenUp, h.requested, h.candidates, h.ticket = request, false, false, nil, nil
+	h.waveBeganAt = h.clock.Now
 }
 
 // moveToTip follows a new tip, which is higher or a lower iteration of the same height.
@@ -172,15 +175,16 @@ func (h *height) advance(linked bool) (request bool) {
 	if p.open == 0 && h.awaitsSeal() {
 		return h.isSealSpoilt() && h.clock.Due(h.freshUntil()) // Some node may have the seal, and even an emergency block can have outcomes.
 	}
-	return p.advance(outlook{heldUntil: h.ratifying.lastAt.Add(h.waits.Timeout()), isChecking: h.isChecking(linked), isHopeless: h.isHopeless}) || h.isCutShort()
+	failed := p.advance(outlook{heldUntil: h.ratifying.lastAt.Add(h.waits.Timeout()), isChecking: h.isChecking(linked), isHopeless: h.isHopeless})
+	return failed && !h.owesCandidatesTime() || h.isCutShort()
 }
 
 // isChecking reports whether this relay has backed a candidate, and its ledger node has yet to judge any, or did so only
-// lately. If the candidates are waiting for that node, so would an emergency block, which settles nothing and costs
+// lately, or is still at work on the tip. If the candidates are waiting for that node, so would an emergency block, which settles nothing and costs
 // a pair of heights. A relay that Check can't do without can't be spared from a Request either, so it holds that back.
 func (h *height) isChecking(linked bool) bool {
 	if h.judgedAt.IsZero() {
-		return linked && slices.ContainsFunc(h.candidates, h.isBacked)
+		return linked && (h.resultsAt.IsZero() || slices.ContainsFunc(h.candidates, h.isBacked))
 	}
 	return !h.clock.Due(h.judgedAt.Add(h.waits.Timeout()))
 }

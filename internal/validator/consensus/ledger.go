@@ -152,7 +152,7 @@ func (c *Core) Executed() uint64 { return c.ledger.executed }
 // No proposer can have its results much sooner, and in a backlog every height would go to emergency mode. This ends when the height
 // could have opened anyway, so it lengthens no bound.
 func (l *ledgerNode) awaitTip(h *height) {
-	ready := l.executions[l.forest.TipHash()].heardAt
+	ready := l.tipResultsAt()
 	if l.linked && l.executed+2 == h.number {
 		ready = l.clock.Now
 	}

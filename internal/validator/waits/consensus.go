@@ -105,7 +105,8 @@ func (t *Table) Checking() time.Duration { return 3 * t.Request() }
 // ShortestRequest (2.1 s) is Request without any doubling.
 func (t *Table) ShortestRequest() time.Duration { return t.timeout + t.emergency }
 
-// LateResults (1.2 s) is how long after its ledger node has executed the tip a relay signs no Check for an emergency block.
+// LateResults (1.2 s) is the least time for which a relay signs no Check for an emergency block, once its ledger node has
+// executed the tip late. That is enough for a ticket to be proposed and validated.
 func (t *Table) LateResults() time.Duration { return 2 * t.timeout }
 
 // Readmission is how long the chain must stand still before a validator that has just
