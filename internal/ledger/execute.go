@@ -21,6 +21,8 @@ type execution struct {
 	block    Block
 	// shown is how many leaves the block's Emitted has been shown.
 	shown int
+	// isStopped is as Effects.Stopped.
+	isStopped bool
 }
 
 func (l *Ledger) begin(block Block) *execution {

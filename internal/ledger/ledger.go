@@ -87,6 +87,8 @@ type Block struct {
 	Valid bool
 	// Emitted, unless it is nil, is shown the leaves so far now and then in a large block. They never change afterwards.
 	Emitted func(Emission)
+	// HasLost, unless it is nil, is asked now and then whether the block is no longer wanted: see Effects.Stopped.
+	HasLost func() bool
 	// Starts is the number of the change that the block's header starts, or zero. Retires says that the header ends the
 	// running change, by retiring the old stake table.
 	Starts  uint32
@@ -120,6 +122,9 @@ type Effects struct {
 	Clock int64
 	// Behind says that the block has left the clock work to do.
 	Behind bool
+	// Stopped says that the block had lost, and the rest of its instructions were left out. These are then not the block's
+	// effects, and the caller must undo it.
+	Stopped bool
 }
 
 func newLedger(file *genesis.File, first *layer, books []*state.Book, queues *trades.Queues) *Ledger {
@@ -142,7 +147,7 @@ func (l *Ledger) Apply(block Block) Effects {
 	x := l.begin(block)
 	x.run()
 	return Effects{Emission: Emission{x.Leaves, x.Places}, UsedRefs: x.refs.Used(), Positions: x.Digest(), Succession: x.amendments.Succession,
-		Clock: x.Clock, Behind: x.isBehind()}
+		Clock: x.Clock, Behind: x.isBehind(), Stopped: x.isStopped}
 }
 
 // Undo takes back the newest block, which must not be committed or have an

@@ -23,6 +23,9 @@ func (x *execution) executeAll() {
 	has := func(index int) bool { return uint(index) < uint(len(bodies)) }
 	for i := -state.Stride; i < len(bodies); i++ {
 		if next := i + state.Stride; next%state.Stride == 0 && has(next) {
+			if x.block.HasLost != nil && x.block.HasLost() { // The block ends here, and gives the clock no time.
+				bodies, x.Budget, x.isStopped = bodies[:next], state.BudgetOf(0, true), true
+			}
 			state.Prepare(ahead[next%len(ahead):][:min(state.Stride, len(bodies)-next)], bodies[next:], x.block.Valid)
 			x.showLeaves()
 			x.ledger.errands.run()

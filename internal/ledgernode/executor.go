@@ -4,6 +4,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/ledger"
@@ -36,6 +37,8 @@ type executor struct {
 	// finals are the blocks that are proven final, and wait for a job to write them to disk.
 	finals []finalization
 	busy   bool
+	// running is the block that the job is executing, or nil.
+	running *attempt
 	// starved is set while the next block's contents are missing.
 	starved bool
 	// heldUntil is when to execute a closing block that is being held back, or zero if none is.
@@ -52,11 +55,19 @@ type hashedBlock struct {
 	hash chain.Hash
 }
 
+// An attempt is an execution that is under way. Its job reads hasLost, and stops if that is set.
+type attempt struct {
+	hashedBlock
+	hasLost atomic.Bool
+}
+
 type execution struct {
 	block   *chain.Block
 	batches []*mempool.Batch
 	results chain.Results
 	outlook ledger.Outlook
+	// began and ended are its job's times.
+	began, ended time.Time
 	// holdEnds is when this block's closing block has been held back for long enough: see holdsBack.
 	holdEnds time.Time
 	// change is the change of epoch whose hash is in the results, if any.
@@ -82,7 +93,15 @@ func (n *Node) takeBranch(now time.Time, ratified []*chain.Block, favourite *cha
 	if favourite != nil && favourite.Parent == n.forest.TipHash() {
 		n.branch = append(n.branch, hashedBlock{favourite, favourite.Hash()})
 	}
+	n.stopLoser()
 	n.pool.Ratified(now, ratified)
+}
+
+// stopLoser stops the block that is being executed, if a rival has taken its place in the branch. That would otherwise wait for it.
+func (e *executor) stopLoser() {
+	if a := e.running; a != nil && slices.ContainsFunc(e.branch, func(b hashedBlock) bool { return b.Height == a.Height && b.hash != a.hash }) {
+		a.hasLost.Store(true)
+	}
 }
 
 // startNextJob starts the executor's next job, unless one is running. Finalizing goes before executing, because desks
@@ -153,7 +172,7 @@ func (n *Node) startExecuting(since time.Time, block hashedBlock) {
 	if n.starved {
 		return
 	}
-	done, cost := &execution{block: block.Block}, blockCost
+	done, cost := &execution{block: block.Block, began: since}, blockCost
 	for _, digest := range block.Batches {
 		batch := n.pool.Get(digest)
 		done.batches = append(done.batches, batch)
@@ -162,22 +181,28 @@ func (n *Node) startExecuting(since time.Time, block hashedBlock) {
 	var err error
 	var isResumed bool
 	var deferred map[uint64]int
-	isLong := chain.IsClosing(block.Height) && n.executions[block.Parent].outlook.IsCycleLong
-	n.startJob(cost, func() error {
+	outlook := n.executions[block.Parent].outlook
+	isLong := chain.IsClosing(block.Height) && outlook.IsCycleLong
+	n.running = &attempt{hashedBlock: block}
+	hasLost := n.running.hasLost.Load
+	n.startJob(job.Job{Cost: cost, IsStopped: hasLost}, func() error {
 		if isResumed = n.replica.Resume(); !isResumed {
 			return nil
 		}
-		done.results, err = n.replica.Execute(done.block, done.batches)
-		if errors.Is(err, replica.ErrUnknownParent) {
+		done.results, err = n.replica.ExecuteUnless(hasLost, done.block, done.batches)
+		if errors.Is(err, replica.ErrUnknownParent) || errors.Is(err, replica.ErrStopped) {
 			return nil
 		}
 		done.change, done.outlook, deferred = n.replica.ChangeAfter(block.hash), n.replica.Outlook(), n.replica.Deferred()
 		return err
 	}, func(now time.Time) {
-		if !isResumed {
+		switch n.running, done.ended = nil, now; {
+		case !isResumed:
 			return // The next job goes on with it.
-		}
-		if err != nil {
+		case errors.Is(err, replica.ErrStopped):
+			n.noteLoser(done, true)
+			return
+		case err != nil:
 			delete(n.executions, block.Parent) // Catching up has left that fork behind.
 			return
 		}
@@ -185,21 +210,39 @@ func (n *Node) startExecuting(since time.Time, block hashedBlock) {
 		if isLong {
 			n.hasQuickCycles = now.Sub(since) < quickCycle
 		}
-		if !chain.IsClosing(block.Height) {
-			n.steps.Note(block.Height, timeline.Executing, since)
-			n.steps.Note(block.Height, timeline.Executed, now)
-		}
 		n.reportExecuted(block.hash)
 		n.config.Listener.Executed(now.Sub(since))
-		n.pool.Executed(done.batches, now.Sub(since))
+		// A block that begins a night takes long however few its instructions are. Its speed would shut the window on a backlog.
+		if outlook.IsBehind || !done.outlook.IsBehind {
+			n.pool.Executed(done.batches, now.Sub(since))
+		}
 		n.pool.Deferred(deferred)
 	})
+}
+
+// noteLoser logs what a block has cost that was executed in vain, wholly or in part.
+func (n *Node) noteLoser(lost *execution, wasStopped bool) {
+	n.config.Log.Info("executed a block that lost", "height", lost.block.Height, "iteration", lost.block.Iteration, "began", lost.began.UnixMilli(),
+		"took", lost.ended.Sub(lost.began), "stopped", wasStopped)
+}
+
+// noteExecutions puts a final block of transfers in the timeline, and logs its rivals.
+func (n *Node) noteExecutions(final *chain.Block) {
+	winner := n.executions[final.Hash()]
+	for _, done := range slices.SortedFunc(maps.Values(n.executions), func(a, b *execution) int { return a.began.Compare(b.began) }) {
+		if done == winner {
+			n.steps.Note(final.Height, timeline.Executing, done.began)
+			n.steps.Note(final.Height, timeline.Executed, done.ended)
+		} else if done.block.Height == final.Height {
+			n.noteLoser(done, false)
+		}
+	}
 }
 
 func (n *Node) startFinalizing() {
 	finals := n.finals
 	n.finals = nil
-	n.startJob(blockCost*time.Duration(len(finals)), func() (err error) {
+	n.startJob(job.Job{Cost: blockCost * time.Duration(len(finals))}, func() (err error) {
 		if err := n.store.KeepDescendants(finals[len(finals)-1].descendants); err != nil {
 			return err
 		}
@@ -243,13 +286,14 @@ func finalize(own *replica.Replica, finals []finalization) ([]finalization, erro
 	return finals, nil
 }
 
-func (n *Node) startJob(cost time.Duration, work func() error, done func(now time.Time)) {
-	n.busy = true
-	jobs{n}.Start(job.Job{Lane: job.Ledger, Cost: cost, Work: work, Done: func(now time.Time) {
+func (n *Node) startJob(next job.Job, work func() error, done func(now time.Time)) {
+	n.busy, next.Lane, next.Work = true, job.Ledger, work
+	next.Done = func(now time.Time) {
 		n.busy = false
 		done(now)
 		n.replica.StartUpkeep(jobs{n})
-	}})
+	}
+	jobs{n}.Start(next)
 }
 
 // applied takes a block that is final on disk, whether consensus or catching up brought it.
@@ -260,6 +304,7 @@ func (n *Node) applied(now time.Time, final Final) {
 	n.movedAt, n.starved = now, false
 	if !chain.IsClosing(final.Height) {
 		n.drought.Note(n.config.History.First().IsEmergency(final.Iteration), now)
+		n.noteExecutions(final.Block)
 	}
 	n.notePace(now, &final.Header)
 	n.steps.Finish(n.config.Log, &final.Header, timeline.Stored, now)

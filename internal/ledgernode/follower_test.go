@@ -235,3 +235,18 @@ func TestALedgerNodeOnAnotherMachineBelievesNoCertificateOrHandoverWithoutAQuoru
 		t.Error("a certificate that came ahead of its table is lost")
 	}
 }
+
+func TestALedgerNodeStopsACandidateOnlyForARivalThatHasBeenValidated(t *testing.T) {
+	f := newTestFollower(t)
+	first, later := f.child(f.Origin.Block, 0), f.child(f.Origin.Block, 1)
+	f.tell(link.Check{Candidate: first})
+	f.running = &attempt{hashedBlock: f.branch[0]}
+	f.tell(link.Check{Candidate: later})
+	f.tell(link.Validated{Block: first, Favourite: true})
+	if f.tell(link.Validated{Block: f.child(first, 0), Favourite: true}); f.running.hasLost.Load() {
+		t.Fatal("it stops for a mere candidate, or for the block's own closing block")
+	}
+	if f.tell(link.Validated{Block: later, Favourite: true}); !f.running.hasLost.Load() {
+		t.Error("it goes on with a block that has lost")
+	}
+}

@@ -53,11 +53,15 @@ func (p *process) dispatch(which job.Lane) {
 	if l.looping {
 		declared = 24 * time.Hour
 	}
-	p.compute(thread, declared, func() { p.work(thread, next) })
+	p.compute(thread, declared, next.IsStopped, func() { p.work(thread, next) })
 }
 
-// compute spends a job's time a part at a time, since a fault may make the machine slower or faster meanwhile.
-func (p *process) compute(thread *cores.Thread, left time.Duration, then func()) {
+// compute spends a job's time a part at a time, since a fault may make the machine slower or faster meanwhile,
+// or the job be stopped. isStopped may be nil.
+func (p *process) compute(thread *cores.Thread, left time.Duration, isStopped func() bool, then func()) {
+	if isStopped != nil && isStopped() {
+		left = 0
+	}
 	needed := time.Duration(float64(left) * p.slowness)
 	p.computed += min(left, time.Duration(float64(slownessCheck)/p.slowness))
 	if needed <= slownessCheck {
@@ -65,7 +69,7 @@ func (p *process) compute(thread *cores.Thread, left time.Duration, then func())
 		return
 	}
 	left -= time.Duration(float64(slownessCheck) / p.slowness)
-	thread.Run(slownessCheck, func() { p.whenAwake(func() { p.compute(thread, left, then) }) })
+	thread.Run(slownessCheck, func() { p.whenAwake(func() { p.compute(thread, left, isStopped, then) }) })
 }
 
 // work does a job, spends what the meter has charged for it, and waits for its syncs.
@@ -85,7 +89,7 @@ func (p *process) work(thread *cores.Thread, begun job.Job) {
 		p.votes.checkRecord()
 	}
 	diskWait := p.world.upTo(p.disk.latency * time.Duration(p.disk.syncs-syncs))
-	p.compute(thread, spent, func() {
+	p.compute(thread, spent, nil, func() {
 		if diskWait == 0 {
 			p.finish(begun)
 		} else {

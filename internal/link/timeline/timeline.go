@@ -36,7 +36,7 @@ const (
 	// Asked is when it was shown a candidate. Held is when it had the batches, verified, and the parent's results.
 	Asked Step = "asked"
 	Held  Step = "held"
-	// Executing and Executed are the start and the end of the block's execution.
+	// Executing and Executed are the start and the end of the final block's execution. Its rivals have lines of their own.
 	Executing Step = "executing"
 	Executed  Step = "executed"
 	// Proven is when it knew the executed block to be final, and Stored when it could give receipts.

@@ -52,6 +52,8 @@ type Job struct {
 	Background bool
 	// Cost is roughly the processor time that Work takes. Only the simulator uses it.
 	Cost time.Duration
+	// IsStopped, if not nil, reports whether Work would now give up early. Only the simulator uses it, to spare the rest of Cost.
+	IsStopped func() bool
 	// Work runs off the loop, so it must not touch what the loop owns. It never waits
 	// for a peer, a timer or another job. An error is fatal, and stops the validator.
 	Work func() error
