@@ -437,6 +437,7 @@ func (n *Node) settle(now time.Time) {
 	if n.config.Observer && !n.halted() {
 		n.startNextJob(now)
 	}
+	n.now = now
 	n.publish()
 }
 
@@ -445,7 +446,7 @@ type jobs struct{ *Node }
 
 func (j jobs) Start(slow job.Job) {
 	var diverged error
-	j.pings.Start(job.Job{Lane: slow.Lane, Background: slow.Background || isChore(slow.Lane), Cost: slow.Cost, Work: func() error {
+	j.pings.Start(job.Job{Lane: slow.Lane, Background: slow.Background || isChore(slow.Lane), Cost: slow.Cost, IsStopped: slow.IsStopped, Work: func() error {
 		err := slow.Work()
 		if errors.Is(err, replica.ErrDiverged) || errors.Is(err, chain.ErrFork) {
 			diverged, err = err, nil

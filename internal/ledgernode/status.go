@@ -65,6 +65,8 @@ type currency struct {
 	caughtUp bool
 	// meshed is set once the node has caught up for the first time. From then on it keeps links to all the relays.
 	meshed bool
+	// hasFetched is set once the ledger has first reached the validator's final height, whether or not that votes.
+	hasFetched bool
 }
 
 func (n *Node) takeStanding(now time.Time, standing link.Standing) {
@@ -86,6 +88,10 @@ func (n *Node) publish() {
 	if n.caughtUp && !n.meshed {
 		n.meshed = true
 		n.keepLinks()
+	}
+	if !n.hasFetched && n.heard && n.final.Height >= n.standing.Final {
+		n.hasFetched = true
+		n.pool.BeginWarming(n.now)
 	}
 	if last := n.status.Load(); last == nil || *last != status {
 		n.status.Store(new(status))

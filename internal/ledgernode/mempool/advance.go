@@ -54,15 +54,20 @@ func (p *Pool) reviewRivals(final *chain.Block) {
 }
 
 // AwaitsChecks reports whether the caller should put off Select, because over a twentieth of what waits would miss the block
-// for lack of a check. A proposal may be a quarter of a timeout late for that.
+// for lack of a check. A proposal may be a quarter of a timeout late for that, or more just after a start: see warming.go.
 func (p *Pool) AwaitsChecks(now time.Time) bool {
+	p.now = now
+	if p.checksAwaitedUntil = p.warmAt(); !p.checksAwaitedUntil.IsZero() {
+		return true
+	}
 	p.checksAwaitedUntil = p.timetable.opening.Add(p.limits.timeout / 4)
 	isDue := now.Before(p.checksAwaitedUntil) && !now.Before(p.timetable.opening.Add(-aimMargin))
-	if !isDue || p.advance.isAllowed(now) || 20*p.checker.uncheckedLoad() <= p.lanes.load {
+	if !isDue || p.advance.isAllowed(now) || !p.isShortOfChecks() {
 		p.checksAwaitedUntil = time.Time{}
 	} else {
-		p.now = now
 		p.checker.hurry()
 	}
 	return !p.checksAwaitedUntil.IsZero()
 }
+
+func (p *Pool) isShortOfChecks() bool { return 20*p.checker.uncheckedLoad() > p.lanes.load }

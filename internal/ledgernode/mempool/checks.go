@@ -50,6 +50,8 @@ type checker struct {
 	gatherUntil time.Time
 	// resumeAt is when to call start again, or zero if the end of a check will do that.
 	resumeAt time.Time
+	// restedAt is when checks were last put off for catching up.
+	restedAt time.Time
 	speed    speedometer
 	// timedUpTo is the time up to which checking has been counted in speed.
 	timedUpTo time.Time
@@ -95,7 +97,7 @@ func (c *checker) hurry() {
 // start begins as many checks as it may.
 func (c *checker) start() {
 	if c.resumeAt = (time.Time{}); len(c.waiting) > 0 && c.CatchingUp(c.now) {
-		c.resumeAt = c.now.Add(catchUpPoll)
+		c.resumeAt, c.restedAt = c.now.Add(catchUpPoll), c.now
 		return
 	}
 	isAwaited := func(waiting *check) bool { return waiting.namedAt > 0 || waiting.isOffered }

@@ -23,6 +23,7 @@
 //	listings, canvass     mending gaps, and making sure that the proposer has none
 //	selection             choosing a block's batches, and refusing a candidate that leaves desks waiting
 //	advance               naming batches that the proposer has yet to check
+//	warming               proposing nothing just after a start, or after catching up
 //	blocks, dating        answering consensus about a block's contents
 //	fetch, repeats        asking for the batches that a block names
 //	requests, serve       asking, and answering within a rate: see outflow
@@ -185,6 +186,8 @@ type Pool struct {
 	advance                         advance
 	// checksAwaitedUntil is zero unless AwaitsChecks last said true.
 	checksAwaitedUntil time.Time
+	// warmingFrom is the pool's start, until BeginWarming.
+	warmingFrom time.Time
 	// wereBusy is how many relays had batches waiting when the last round ended.
 	wereBusy int
 
@@ -209,6 +212,7 @@ func New(config Config, now time.Time) *Pool {
 		submissions: submissions{byKey: map[key]*submission{}},
 		shares:      newShares(s),
 		ceiling:     ceiling{heavy: map[uint64]bool{}, shownAt: map[uint32]time.Time{}},
+		warmingFrom: now,
 		pace:        pace{proven: firstFlight},
 		timetable:   timetable{surroundings: s, opening: now, proposer: nobody, closingTook: 2 * longestRoundTrip, ratifiedAt: now},
 		routes:      routes{surroundings: s, excusedUntil: map[stake.Index]time.Time{}},

@@ -11,7 +11,7 @@ import (
 )
 
 // Select picks the batches for a new block, whose ancestors that are not final yet are the branch. It takes all that waits.
-// In a backlog it takes the express lanes whole, and then as much of each bulk lane as of any other, up to half of the window.
+// In a backlog it takes the express lanes whole, and then up to half of the window from the bulk lanes: see byAgeAndDepth.
 func (p *Pool) Select(now time.Time, branch []*chain.Block) (digests []chain.Hash) {
 	p.now = now
 	p.follow(branch)
@@ -19,9 +19,9 @@ func (p *Pool) Select(now time.Time, branch []*chain.Block) (digests []chain.Has
 	if len(branch) > 0 {
 		limits = p.limitsIn(branch[len(branch)-1].Next)
 	}
-	chosen, load, bulk := map[*heldBatch]bool{}, 0, 0
+	chosen, load, bulk, room := map[*heldBatch]bool{}, 0, 0, p.bulkRoom()
 	for _, h := range p.inTurn(waiting, limits.blockBatches) {
-		if load+h.Load > limits.block || h.slot.isBulk() && bulk >= p.window()/2 {
+		if load+h.Load > limits.block || h.slot.isBulk() && bulk >= room {
 			break
 		}
 		if chosen[h], load = true, load+h.Load; h.slot.isBulk() {
@@ -36,6 +36,14 @@ func (p *Pool) Select(now time.Time, branch []*chain.Block) (digests []chain.Has
 	return digests
 }
 
+// bulkRoom is how much a block takes from the bulk lanes.
+func (p *Pool) bulkRoom() int {
+	if p.hasOpenedInStall() {
+		return min(p.window()/2, p.limits.block/firstShare)
+	}
+	return p.window() / 2
+}
+
 // A Shortfall is the load that a selection leaves waiting, and what may explain that.
 type Shortfall struct{ Taken, LeftOut, Unchecked, Window int }
 
@@ -46,7 +54,7 @@ func (p *Pool) ShortfallOf(block *chain.Block) Shortfall {
 }
 
 // inTurn returns as many batches as there are places for, with as many of each lane's as of any other. The express ones
-// come first, and the others by the load that is in their lanes up to them.
+// come first. waiting is in the order of arrival.
 func (p *Pool) inTurn(waiting []*heldBatch, places int) []*heldBatch {
 	depths := make(map[*heldBatch]share, len(waiting))
 	for id, lane := range p.lanes.byID {
@@ -67,13 +75,44 @@ func (p *Pool) inTurn(waiting []*heldBatch, places int) []*heldBatch {
 		sorted = sorted[:places]
 	}
 	slices.SortStableFunc(sorted, func(a, b *heldBatch) int { return cmp.Compare(depths[a].load, depths[b].load) })
-	return sorted
+	firstBulk := slices.IndexFunc(sorted, func(h *heldBatch) bool { return h.slot.isBulk() })
+	if firstBulk < 0 {
+		return sorted
+	}
+	return append(sorted[:firstBulk:firstBulk], byAgeAndDepth(waiting, sorted[firstBulk:])...)
+}
+
+// ageShare is how much load goes by age, for each byte that goes by depth.
+const ageShare = 2
+
+// byAgeAndDepth puts bulk batches in the order in which blocks take them. It has them by depth, which is the load in their
+// lanes up to them, and among others by their arrival.
+//
+// By depth alone, new batches in short lanes pass a long lane's for as long as a backlog lasts. By age alone, whoever filled some
+// lanes first would keep everyone waiting. So the two take turns. Age counts from a batch's arrival here, so nobody can feign it.
+func byAgeAndDepth(byArrival, byDepth []*heldBatch) (merged []*heldBatch) {
+	isLeft := make(map[*heldBatch]bool, len(byDepth))
+	for _, h := range byDepth {
+		isLeft[h] = true
+	}
+	for lead := 0; len(isLeft) > 0; { // lead is how far age is ahead of its share.
+		queue, weight := &byDepth, -ageShare
+		if lead < 0 {
+			queue, weight = &byArrival, 1
+		}
+		h := (*queue)[0]
+		if *queue = (*queue)[1:]; isLeft[h] {
+			delete(isLeft, h)
+			merged, lead = append(merged, h), lead+weight*h.Load
+		}
+	}
+	return merged
 }
 
 // Full reports whether a block that is held may have had no room for one more batch.
 func (p *Pool) Full(block *chain.Block) bool {
 	limits, load := p.limitsIn(block.Electorate), p.shelf.knownLoad(block)
-	return len(block.Batches) >= limits.blockBatches || load+MaxSize > limits.block || load >= p.window()/2
+	return len(block.Batches) >= limits.blockBatches || load+MaxSize > limits.block || load >= p.bulkRoom()
 }
 
 // Censors reports whether a candidate, which is a child of the branch, leaves out a slot that has been held here since
@@ -141,6 +180,9 @@ func (p *Pool) tally(candidate *chain.Block) tally {
 	return t
 }
 
+// A block that has 1/busyShare of the window is busy, and owes the bulk lanes no more.
+const busyShare = 8
+
 // wrongsBulk reports whether a candidate had room for some bulk batches that it leaves out. Only what members have paid for
 // counts as taking up room. A proposer may be four times slower than this relay, and so have a smaller window.
 //
@@ -158,7 +200,7 @@ func (p *Pool) wrongsBulk(candidate *chain.Block, owed []*heldBatch, given tally
 			}
 		}
 	}
-	if paid >= min(p.window()/8, 3*limits.block/8, limits.block-given.express-MaxSize) {
+	if paid >= min(p.window()/busyShare, 3*limits.block/8, limits.block-given.express-MaxSize) {
 		return false
 	}
 	return slices.ContainsFunc(owed, func(h *heldBatch) bool { return d.payFor(h, max(d.oldest(1), p.chain.knownTime), isSpentIn, met) })
