@@ -48,9 +48,9 @@ func TestTheClockYieldsToABacklogOfTransfers(t *testing.T) {
 		transfers int
 		yields    bool
 	}{
-		{30_000, 0, true}, {1000, 0, true}, // After a stall, whatever the blocks hold.
+		{6001, 0, true}, {1000, 0, true}, // After a stall, whatever the blocks hold.
 		{5000, 9, true}, {2000, 9, true}, {2000, 8, false}, // The backlog is gone.
-		{2600, 9, false}, {5000, 8, false}, // A busy day, and a slow one.
+		{2600, 9, false}, {6000, 8, false}, // A busy day, and a slow one.
 		{2601, 9, true}, {1600, 9, false},
 	} {
 		if yields := n.yields(pair.gap, pair.transfers); yields != pair.yields {
@@ -69,6 +69,14 @@ func TestTheClockYieldsOnlyInANightAndFromVersion5(t *testing.T) {
 	s.block("1s", "100x night# PAY 0>1 EUR=1 due=10s")
 	if s.play.Limits.Budget = 1600; (&longNight{script: s}).yields(30_000, 0) {
 		t.Error("the clock of version 4 has yielded")
+	}
+}
+
+// The first block after this stall was dated before it, and the next is nearly empty. The backlog comes only in the third.
+func TestTheClockYieldsThoughAStallIsSplitBetweenTwoGaps(t *testing.T) {
+	n := newLongNight(t)
+	if got := [...]bool{n.yields(2000, 9), n.yields(9366, 1), n.yields(182, 9)}; got != [...]bool{false, true, true} {
+		t.Errorf("the clock has yielded in %v", got)
 	}
 }
 

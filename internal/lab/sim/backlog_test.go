@@ -19,7 +19,8 @@ import (
 
 // Each payer has a purchase open that would take all its cash, so its payments await their turn once a night has put the clock
 // behind. The clock's budget and the room are a 512th of the real ones, and payments come four times as fast as that clock can
-// carry them out at its best (bug 1441).
+// carry them out at its best (bug 1441). In the last two networks the night falls due in a stall, so the clock yields to the
+// backlog while those payments pile up.
 func TestABacklogWaitsAtTheDesksAndNoCoveredTransferIsRefused(t *testing.T) {
 	testkit.Slow(t)
 	t.Parallel()
@@ -27,7 +28,9 @@ func TestABacklogWaitsAtTheDesksAndNoCoveredTransferIsRefused(t *testing.T) {
 	for seed, c := range []struct {
 		payers  int
 		version genesis.Version
-	}{{1, genesis.NewestVersion}, {4, genesis.NewestVersion}, {2, genesis.Version4}} {
+		// stallEnds is 0 if there is none.
+		stallEnds workload.Millis
+	}{{1, genesis.NewestVersion, 0}, {4, genesis.NewestVersion, 0}, {2, genesis.Version4, 0}, {1, genesis.NewestVersion, 17_000}, {4, genesis.NewestVersion, 17_000}} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			t.Parallel()
 			play := playOf(4, time.Second)
@@ -51,15 +54,20 @@ func TestABacklogWaitsAtTheDesksAndNoCoveredTransferIsRefused(t *testing.T) {
 			}
 			slices.SortStableFunc(*rows, func(a, b workload.Transfer) int { return cmp.Compare(a.At, b.At) })
 			play.Version, play.Clients, play.Until = c.version, 0, (seconds+10)*time.Second
+			if away := []int{0, 1}; c.stallEnds > 0 {
+				play.Workload.Faults = []workload.Fault{{At: nightAt - 1_000, Action: workload.Pause, Validators: away}, {At: c.stallEnds, Action: workload.Resume, Validators: away}}
+			}
 			w := must.Get(play.newWorld(uint64(seed)))
-			w.limits = state.LimitsOf(w.network.Genesis)
+			if w.limits = state.LimitsOf(w.network.Genesis); c.stallEnds > 0 {
+				w.limits.Window /= scale
+			}
 			w.limits.Budget, w.limits.Aside, w.limits.AllAside, w.limits.Open = w.limits.Budget/scale, 4*w.limits.Aside/scale, 4*w.limits.AllAside/scale, 200
 			must.Get(w.play.run())
 			var refused, late, heldUp int
 			var longest time.Duration
 			for i, f := range w.play.rows.fates {
 				row := (*rows)[i]
-				wait := cmp.Or(f.answeredAt, w.now+time.Hour) - w.play.zero - row.At.Duration()
+				wait := cmp.Or(f.answeredAt, w.now+time.Hour) - w.play.zero - max(row.At, c.stallEnds).Duration()
 				if row.Kind != workload.Pay {
 					continue
 				}

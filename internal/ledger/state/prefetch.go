@@ -86,6 +86,13 @@ func (u *Update) indexesOf(bond, cash uint64) (uint32, uint32) {
 	return u.Assets.Index(bond), u.Assets.Index(cash)
 }
 
+// ReachSupply asks for an asset's supply, once Aim has asked for its index.
+func (u *Update) ReachSupply(asset uint64) {
+	if index := u.Assets.Index(asset); int(index) < len(u.Supplies) {
+		prefetch.Start(&u.Supplies[index])
+	}
+}
+
 // ResolveExchange and ReachExchange are the last two steps for an exchange whose accounts are known.
 func (u *Update) ResolveExchange(seller, buyer Party, bond uint64) {
 	u.Assets.indexes.Prefetch(bond)

@@ -20,7 +20,7 @@ const (
 	mostYields, yieldCost = 16, 4
 	// A block that is stallDelay milliseconds overdue ends a stall. It may be nearly empty, since relays have only just returned, so
 	// stallYields blocks yield whatever they close.
-	stallDelay, stallYields = 8000, 2
+	stallDelay, stallYields = 4000, 2
 )
 
 // AfterTransfers takes a block that desks wait for: the milliseconds since its parent's time, those that are usual, and whether

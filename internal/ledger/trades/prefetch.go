@@ -51,6 +51,7 @@ func (x *Run) Reach(p *state.Prepared) {
 
 // reachAhead asks what the backlog may take from a position that the instruction debits.
 func (x *Run) reachAhead(from state.Party, asset uint64) {
+	x.ReachSupply(asset)
 	short := x.queues.debts.assets.all.Get(asset)
 	if asset == 0 || short == 0 {
 		return

@@ -60,7 +60,7 @@ func (x *Run) maySweep() bool {
 
 // withTolerance adds to an amount the most by which so many waiting purchases may match above their own.
 func (x *Run) withTolerance(amount uint64, purchases int, currency uint64) uint64 {
-	if purchases == 0 {
+	if purchases == 0 || len(x.Settlement.Tolerances) == 0 {
 		return amount
 	}
 	count, tolerance := uint64(purchases), x.Settlement.Tolerance(state.AssetName(currency))
