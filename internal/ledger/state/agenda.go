@@ -56,8 +56,8 @@ func (e Event) Ref() instruction.RefKey {
 // An agenda is the events that the clock has yet to reach.
 type agenda struct {
 	events tape
-	// closeOuts counts those events that are one, and bondFreezes those that freeze or thaw a bond.
-	closeOuts, bondFreezes int
+	// changes counts the events that have changed a figure, by its kind. Most kinds have none, and need no look at the leads.
+	changes [1 << (64 - kindShift)]int
 	// Pace and Yielding are the clock's, for as long as it is behind.
 	Pace     Pace
 	Yielding Yielding
@@ -69,7 +69,7 @@ type Figure uint64
 const (
 	// unsolicitedFigure is 1 if an account takes unsolicited bonds, AccountsFigure counts a member's accounts, and
 	// assetsFigure the assets. A position's figure leaves these bits free.
-	unsolicitedFigure Figure = (iota + 1) << 60
+	unsolicitedFigure Figure = (iota + 1) << kindShift
 	AccountsFigure
 	assetsFigure
 	// cashFigure is an account's CashAccount.
@@ -92,8 +92,8 @@ const (
 	closeOutFigure
 )
 
-// kind returns one of those, or zero for a position.
-func (f Figure) kind() Figure { return f &^ (unsolicitedFigure - 1) }
+// kindShift is where those are in a figure.
+const kindShift = 60
 
 func (at Place) Figure() Figure {
 	return Figure(Party{at.Member, at.Account}.Word()<<AssetBits | uint64(at.Asset))
@@ -117,14 +117,13 @@ func (a *agenda) add(e Event) {
 }
 
 func (a *agenda) count(e Event, change int) {
-	switch kind := Figure(e.Subject).kind(); {
-	case e.Kind != Changed:
-	case kind == closeOutFigure:
-		a.closeOuts += change
-	case kind == frozenBondFigure:
-		a.bondFreezes += change
+	if e.Kind == Changed {
+		a.changes[e.Subject>>kindShift] += change
 	}
 }
+
+// mayChange reports whether any event has changed a figure of the same kind as this one.
+func (a *agenda) mayChange(f Figure) bool { return a.changes[f>>kindShift] > 0 }
 
 // Note puts an event on the agenda.
 func (u *Update) Note(e Event) { u.Agenda.add(e) }
@@ -165,12 +164,19 @@ func (u *Update) leadOf(f Figure) lead {
 	if !u.OnClock {
 		return lead{}
 	}
+	return u.lead(f)
+}
+
+func (u *Update) lead(f Figure) lead {
+	if !u.Agenda.mayChange(f) {
+		return lead{}
+	}
 	return u.summedLeads().of(f)
 }
 
 // reachLead asks for the memory that leadOf will take.
 func (u *Update) reachLead(p Party, asset uint32, kind Figure) {
-	if u.OnClock {
+	if u.OnClock && u.Agenda.mayChange(kind) {
 		u.leads.byFigure.aim(kind | Place{p.Member, Position{p.Account, asset}}.Figure())
 	}
 }
@@ -183,7 +189,7 @@ func (u *Update) AsOfNow(f Figure, present int) int { return present - int(u.lea
 
 // OwedAsOfNow is AsOfNow for what a position owes.
 func (u *Update) OwedAsOfNow(at Place, present Supply) Supply {
-	if !u.OnClock {
+	if !u.OnClock || !u.Agenda.mayChange(OwedFigure) {
 		return present
 	}
 	return present.Following(u.summedLeads().wideNet(OwedFigure|at.Figure()), Supply{})

@@ -110,7 +110,7 @@ func (u *Update) DeferCloseOut(member uint32) bool {
 
 // AwaitsCloseOut reports whether the clock has yet to reach one of a member's.
 func (u *Update) AwaitsCloseOut(member uint32) bool {
-	return u.Agenda.closeOuts > 0 && u.summedLeads().of(closeOutFigure|Figure(member)).net != 0
+	return u.lead(closeOutFigure|Figure(member)).net != 0
 }
 
 // ClosedOut returns the index of the member whose close-out the event is, if it is one.

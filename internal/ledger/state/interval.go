@@ -38,14 +38,14 @@ func (v *Interval) Taken(at Place) uint64 { return v.fallen(at.Figure()) }
 
 // HasChanged reports whether an account or its member may have had other settings at some point. A bond's freeze counts for every account.
 func (v *Interval) HasChanged(p Party) bool {
-	leads, account := v.u.summedLeads(), Figure(p.Word())
+	account := Figure(p.Word())
 	for _, f := range [...]Figure{unsolicitedFigure | account, cashFigure | account, suspendedFigure | Figure(p.Member), frozenAccountFigure | account} {
-		if leads.of(f) != (lead{}) {
+		if v.u.lead(f) != (lead{}) {
 			return true
 		}
 	}
-	return v.u.Agenda.bondFreezes > 0
+	return v.u.Agenda.mayChange(frozenBondFigure)
 }
 
 // Least returns the least that a position has held at any point from the clock's time to the present.
-func (u *Update) Least(at Place) uint64 { return u.Read(&at) - u.summedLeads().of(at.Figure()).unspent }
+func (u *Update) Least(at Place) uint64 { return u.Read(&at) - u.lead(at.Figure()).unspent }
