@@ -21,7 +21,12 @@ func KeyOfRef(sender uint64, ref string) RefKey {
 
 // QueueRefKey is RefKey through a queue. The key is the start of the digest.
 func (in *Instruction) QueueRefKey(q *hashqueue.Queue, digest *hashqueue.Digest) {
-	appendName(q.Add(digest, 1+8+len(in.Ref))[:0], in.Sender(), in.Ref)
+	QueueKeyOfRef(q, digest, in.Sender(), in.Ref)
+}
+
+// QueueKeyOfRef is the same for KeyOfRef.
+func QueueKeyOfRef(q *hashqueue.Queue, digest *hashqueue.Digest, sender uint64, ref string) {
+	appendName(q.Add(digest, 1+8+len(ref))[:0], sender, ref)
 }
 
 func appendName(b []byte, sender uint64, ref string) []byte {

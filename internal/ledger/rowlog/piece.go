@@ -78,10 +78,14 @@ func Cut(data []byte, keep Keep) (pieces []Piece) {
 }
 
 // Join is the reverse of Cut.
-func Join(pieces []Piece, fetch Fetch) (data []byte, _ error) {
+func Join(pieces []Piece, fetch Fetch) (_ []byte, err error) {
+	if len(pieces) == 1 {
+		return fetch(pieces[0].Hash, nil)
+	}
+	var part []byte
+	data := make([]byte, 0, SizeOf(pieces))
 	for _, p := range pieces {
-		part, err := fetch(p.Hash, nil)
-		if err != nil {
+		if part, err = fetch(p.Hash, part); err != nil {
 			return nil, err
 		}
 		data = append(data, part...)

@@ -2,6 +2,7 @@ package trades
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
@@ -48,10 +49,10 @@ func (r *Register) Follow(base, tip *Register, q *Queues, time int64, beside fun
 	var numbers []uint64
 	for _, later := range [...]*recordTable{&tip.byNumber, &loaded} {
 		for key := range later.changesSince(&base.byNumber) {
-			numbers = append(numbers, key[0])
+			numbers = append(withRoom(numbers), key[0])
 		}
 	}
-	if 2*len(numbers) > r.Len() {
+	if most := r.Len() / 3; len(numbers) > most || len(r.newlyAdmitted(q, most+1)) > most {
 		*q = *r.Index(time, beside)
 		return
 	}
@@ -63,13 +64,27 @@ func (r *Register) Follow(base, tip *Register, q *Queues, time int64, beside fun
 		own := r.ownShare(uint32(member))
 		own.open, own.borrowed, own.claims, own.aside = s.open, s.borrowed, s.claims, s.aside
 	}
-	for _, number := range slices.Compact(numbers) {
-		old, next := tip.trade(number), loaded.get(number).trade()
-		r.replace(old, next)
-		q.replace(tip.filingOf(old), r.filingOf(next))
+	var old, next trade
+	for some := range slices.Chunk(slices.Compact(numbers), fetchedAtOnce) {
+		were, are := tip.byNumber.getAll(some), loaded.getAll(some)
+		for i := range some {
+			was, is := were[i].unpackAny(&old), are[i].unpackAny(&next)
+			r.replacePacked(was, is)
+			q.replace(tip.filingOf(was), r.filingOf(is))
+		}
 	}
-	for key, _, found := q.dated.First(); found && r.hasAdmitted(key); key, _, found = q.dated.First() {
-		t := r.trade(key.number())
+	for t := range r.each(r.newlyAdmitted(q, math.MaxInt)) {
 		q.replace(filing{t, false}, filing{t, true})
 	}
+}
+
+// newlyAdmitted returns up to so many of the trades that the register has admitted, and the queues have not.
+func (r *Register) newlyAdmitted(q *Queues, most int) (numbers []uint64) {
+	for key := range q.dated.All() {
+		if !r.hasAdmitted(key) || len(numbers) == most {
+			break
+		}
+		numbers = append(withRoom(numbers), key.number())
+	}
+	return numbers
 }

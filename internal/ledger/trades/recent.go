@@ -2,6 +2,7 @@ package trades
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/codec"
@@ -93,7 +94,8 @@ func (r *recent) encode(e codec.Encoder) {
 
 func (r *recent) decode(d *codec.Decoder) {
 	var s settlement
-	for count := d.Count(codec.Unlimited); count > 0 && d.Err == nil; count-- {
+	count := d.Count(codec.Unlimited)
+	for r.settlements = slices.Grow(r.settlements, count+count/4); count > 0 && d.Err == nil; count-- {
 		s.word = binary.BigEndian.Uint64(d.Borrow(8))
 		s.since ^= int64(d.Number())
 		r.settlements = append(r.settlements, s)

@@ -99,6 +99,14 @@ func (r *record) trade() *trade {
 	return r.unpack(new(trade))
 }
 
+// unpackAny is unpack, but returns nil for nil.
+func (r *record) unpackAny(t *trade) *trade {
+	if r == nil {
+		return nil
+	}
+	return r.unpack(t)
+}
+
 // unpack overwrites a trade, and returns it. Its bodies lie in the record.
 func (r *record) unpack(t *trade) *trade {
 	if t.record, t.extras, t.request = r, nil, nil; r.form == boxed {

@@ -132,6 +132,13 @@ func (r *Register) ownShare(member uint32) *share {
 
 // replace puts one version of a trade in the place of another. Either may be nil. It packs the next.
 func (r *Register) replace(old, next *trade) {
+	if next != nil {
+		next.pack()
+	}
+	r.replacePacked(old, next)
+}
+
+func (r *Register) replacePacked(old, next *trade) {
 	if old != nil {
 		r.count(old, -1)
 		if next == nil || next.number != old.number {
@@ -140,7 +147,6 @@ func (r *Register) replace(old, next *trade) {
 	}
 	if next != nil {
 		r.count(next, 1)
-		next.pack()
 		r.byNumber.set(next.number, next.record)
 	}
 	r.index(old, next)

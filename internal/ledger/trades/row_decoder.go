@@ -120,7 +120,7 @@ func (d *rowDecoder) end(b *begunRow) {
 		t.fillAssets(in)
 		if d.fill(t, last, from, to); b.matched {
 			last = &b.sides[1]
-			d.join(t, last, from, to)
+			d.join(t, &b.sides, from, to)
 		} else {
 			t.optional.fill(&in.Schedule.Matching)
 		}
@@ -161,10 +161,14 @@ func (d *rowDecoder) fill(t *trade, side *parsedSide, from, to state.Party) {
 	}
 }
 
-// join adds the receiver's side to the deliverer's. The two have matched, and so name the same accounts.
-func (d *rowDecoder) join(t *trade, side *parsedSide, from, to state.Party) {
+// join adds the receiver's side to the deliverer's, whose accounts it is given.
+func (d *rowDecoder) join(t *trade, sides *[2]parsedSide, from, to state.Party) {
+	side := &sides[1]
 	if t.kind.Receives() || !side.Kind.Receives() {
 		d.Fail("a matched trade lacks a side")
+	}
+	if side.From != sides[0].From || side.To != sides[0].To {
+		from, to = d.party(&side.From), d.party(&side.To)
 	}
 	d.other = trade{}
 	d.fill(&d.other, side, from, to)

@@ -2,6 +2,7 @@ package trades
 
 import (
 	"math"
+	"slices"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/codec"
@@ -33,7 +34,7 @@ func encodeSlice(e codec.Encoder, slice []decided) {
 }
 
 func (d *registerDecoder) slice() (slice []decided) {
-	for range d.list {
+	for range d.sizedList(func(count int) { slice = slices.Grow(slice, count) }) {
 		slice = append(slice, decided{d.Number(), d.Number()})
 	}
 	return slice
@@ -89,6 +90,16 @@ func (d *registerDecoder) run() *nettingRun {
 // list reads a list's length, and yields once for each of its elements.
 func (d *registerDecoder) list(yield func() bool) {
 	for count := d.Count(codec.Unlimited); count > 0 && d.Err == nil && yield(); count-- {
+	}
+}
+
+// sizedList is list for a long one, and first has room made for it. By itself it would leave four times its size in garbage.
+func (d *registerDecoder) sizedList(makeRoom func(count int)) func(yield func() bool) {
+	count := d.Count(codec.Unlimited)
+	makeRoom(count)
+	return func(yield func() bool) {
+		for ; count > 0 && d.Err == nil && yield(); count-- {
+		}
 	}
 }
 
@@ -162,10 +173,10 @@ func (in *input) encode(e codec.Encoder) {
 
 func (d *registerDecoder) input(in *input) {
 	*in = newInput(0)
-	for range d.list {
+	for range d.sizedList(func(count int) { in.Positions = slices.Grow(in.Positions, count) }) {
 		in.Positions = append(in.Positions, netting.Position{Held: d.quantity(), Most: state.MaxPosition - d.quantity(), Asset: uint32(d.Number())})
 	}
-	for range d.list {
+	for range d.sizedList(func(count int) { in.Units, in.Names = slices.Grow(in.Units, count), slices.Grow(in.Names, count) }) {
 		unit, number := d.unit(len(in.Positions))
 		if in.add(unit, number); unit.Group != nil {
 			numbers := make([]uint64, len(unit.Group))
@@ -185,10 +196,10 @@ func (d *registerDecoder) input(in *input) {
 		}
 	}
 	d.Words(in.next[:])
-	for range d.list {
+	for range d.sizedList(func(count int) { in.figures = newFigureList(count) }) {
 		in.figures.add(state.Figure(d.Number()))
 	}
-	for range d.list {
+	for range d.sizedList(func(count int) { in.started = newFigureList(count) }) {
 		in.start(state.Figure(d.below(uint64(len(d.books)) << (state.AccountBits + state.AssetBits))))
 	}
 }

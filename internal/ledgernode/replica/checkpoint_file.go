@@ -132,8 +132,16 @@ func (r *Replica) advanceTo(f checkpointFile) (*base, error) {
 }
 
 func (r *Replica) load(f checkpointFile, plan ledger.Plan, follow func(ledger.Source) (*ledger.Ledger, ledger.Saved, error)) (*base, error) {
-	if slices.ContainsFunc(f.needs(plan), func(p rowlog.Piece) bool { return !r.store.HasPiece(p.Hash) }) {
+	needs := f.needs(plan)
+	if slices.ContainsFunc(needs, func(p rowlog.Piece) bool { return !r.store.HasPiece(p.Hash) }) {
 		return nil, store.ErrNotFound
+	}
+	if r.beside != nil { // After a power cut none is in the cache, and the disk and the cores would take turns.
+		r.beside(func() {
+			for _, p := range needs {
+				r.store.ExpectPiece(p.Hash)
+			}
+		})
 	}
 	data, err := rowlog.Join(f.past, r.store.PieceIn)
 	if err != nil {

@@ -10,6 +10,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledger"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/refs"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/hashqueue"
 )
 
 // The ledger knows that a ref is used, but where its outcome is only while the instruction is open. For the rest a node
@@ -164,9 +165,20 @@ func refsIn(outcomes *Outcomes) (found []ledger.Ref) {
 		return outcomes.refs
 	}
 	found = make([]ledger.Ref, 0, outcomes.Len())
-	for index := range outcomes.Len() {
-		if leaf := outcomes.leaf(index); leaf.IsFirstOrLast() {
-			found = append(found, ledger.Ref{Key: instruction.KeyOfRef(instruction.NameOf(leaf.Body)), Height: outcomes.Final.Height, Leaf: uint32(index)})
+	hashes, digests := hashqueue.New(), new([64]hashqueue.Digest)
+	defer hashes.Close()
+	for index := 0; index < outcomes.Len(); {
+		first := len(found)
+		for ; index < outcomes.Len() && len(found)-first < len(digests); index++ {
+			if leaf := outcomes.leaf(index); leaf.IsFirstOrLast() {
+				sender, ref := instruction.NameOf(leaf.Body)
+				instruction.QueueKeyOfRef(hashes, &digests[len(found)-first], sender, ref)
+				found = append(found, ledger.Ref{Height: outcomes.Final.Height, Leaf: uint32(index)})
+			}
+		}
+		hashes.Flush()
+		for i := range found[first:] {
+			found[first+i].Key = instruction.RefKey(digests[i][:])
 		}
 	}
 	return found

@@ -239,6 +239,9 @@ func (s *Store) HasPiece(hash chain.Hash) bool { return s.pieces.has(hash) }
 // Piece returns a piece of a checkpoint. One that can't be read, or is damaged, is lacking from then on, until it is put again.
 func (s *Store) Piece(hash chain.Hash) ([]byte, error) { return s.PieceIn(hash, nil) }
 
+// ExpectPiece says that a piece will soon be read, so that the disk can fetch it meanwhile.
+func (s *Store) ExpectPiece(hash chain.Hash) { disk.ReadSoon(s.pieces.fs, s.pieces.path(hash)) }
+
 // PieceIn is Piece, but overwrites room if that is large enough.
 func (s *Store) PieceIn(hash chain.Hash, room []byte) ([]byte, error) {
 	piece, err := s.readPiece(hash, &room)

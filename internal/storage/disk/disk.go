@@ -161,6 +161,13 @@ func DropCache(file File) {
 	}
 }
 
+// ReadSoon has the kernel start to read a file into its cache, and doesn't wait for that. It changes no result.
+func ReadSoon(fs FS, path string) {
+	if real, can := fs.(interface{ readSoon(string) }); can {
+		real.readSoon(path)
+	}
+}
+
 // Touch durably makes an empty file, for cases where the file's name is the information.
 func Touch(fs FS, path string) error {
 	file, err := fs.Create(path)

@@ -31,3 +31,16 @@ func (f *osFile) DropCache() {
 	// This fails only for a file that has no pages, such as a pipe.
 	_ = raw.Control(func(descriptor uintptr) { _ = unix.Fadvise(int(descriptor), 0, 0, unix.FADV_DONTNEED) })
 }
+
+func (OS) readSoon(path string) {
+	const atOnce = 128 << 10 // The kernel cuts a longer request down to the disk's own limit.
+	file, err := os.Open(path)
+	if err != nil { // Whoever reads it will find that out.
+		return
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	for at := int64(0); err == nil && at < info.Size(); at += atOnce {
+		err = unix.Fadvise(int(file.Fd()), at, atOnce, unix.FADV_WILLNEED)
+	}
+}
