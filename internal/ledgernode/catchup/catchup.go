@@ -117,7 +117,7 @@ type syncSession struct {
 	*Service
 	began time.Time
 	from  uint64
-	// wasNear says that the ledger was at most shortAbsence behind as the session began.
+	// wasNear says that the ledger has been at most shortAbsence behind, as the session began or since.
 	wasNear bool
 	// goal is the highest height known to be final.
 	goal uint64
@@ -179,7 +179,7 @@ func (s *Service) Follow(now time.Time, network *chain.Network, relays []stake.I
 func (s *Service) Reach(now time.Time, height uint64) {
 	if s.session == nil && height > s.height() {
 		s.session = &syncSession{Service: s, began: now, from: s.height(), progressAt: now, blocks: newBlocks(s.height() + 1)}
-		s.session.wasNear = now.Sub(time.UnixMilli(int64(s.Replica.Final().Time))).Abs() < shortAbsence
+		s.session.noteNearness(now)
 		s.Logger.Info("catching up", "from", s.height(), "to", height)
 		s.server.behind.Store(true)
 		s.fetcher.replies = replyCount{}
@@ -199,11 +199,15 @@ func (s *Service) SlowDown(factor float64) { s.repairs.slowdown = min(factor, ma
 func (s *Service) Active() bool { return s.session != nil }
 
 // IsPressing reports whether catching up should go at the usual priority. A snapshot sync should, since it is little work,
-// and each second that it takes leaves another to replay. So should a return that has taken longer than usual, and a node that has
-// only fallen behind, or been restarted: with a quarter of its share of a core it would fall further.
+// and each second that it takes leaves another to replay. So should a return that has taken longer than usual, and a node that is
+// nearly there: with a quarter of its share of a core it would fall further behind.
 func (s *Service) IsPressing() bool {
 	session := s.session
 	return session != nil && (session.wasNear || session.snapshot != nil && !session.snapshot.errand.Whole || session.progressAt.Sub(session.began) >= usualReturn)
+}
+
+func (s *syncSession) noteNearness(now time.Time) {
+	s.wasNear = s.wasNear || now.Sub(time.UnixMilli(int64(s.Replica.Final().Time))).Abs() < shortAbsence
 }
 
 // IsSkipping reports whether the changes up to a checkpoint are on their way. To execute a block meanwhile would only hold them up.
@@ -343,6 +347,7 @@ func (s *syncSession) change(cost time.Duration, work func() ([]chain.FinalBlock
 		return err
 	}, func(now time.Time) {
 		s.working, s.progressAt = false, now
+		s.noteNearness(now)
 		done()
 		s.Replica.StartUpkeep(s.Jobs)
 		// advance comes before Applied, so that if these blocks were the last, Active is already false when Applied is

@@ -113,3 +113,19 @@ func TestANodeThatHasOnlyFallenBehindKeepsItsPriority(t *testing.T) {
 		}
 	}
 }
+
+// Its replay holds the lane in which the next checkpoint is staged.
+func TestARelayHasItsPriorityBackOnceACheckpointHasBroughtItNear(t *testing.T) {
+	c := newCluster(t, 4, keeping)
+	returning := c.nodes[3]
+	c.follow(21, returning)
+	c.follow(70, c.nodes[0])
+	c.now = time.UnixMilli(int64(c.finals[69].Time))
+	c.reach(returning)
+	if !c.runUntil(time.Minute, returning.Active) || returning.session.wasNear {
+		t.Fatal("it is not far behind")
+	}
+	if !c.runUntil(usualReturn, func() bool { return returning.height() > 21 }) || !returning.IsPressing() {
+		t.Errorf("at height %d it is in the background", returning.height())
+	}
+}
