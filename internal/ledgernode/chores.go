@@ -10,6 +10,9 @@ import (
 // mostPutOff is for how long chores may be put off in a row. It outlasts a return, and the backlog of a black start.
 const mostPutOff = 30 * time.Second
 
+// leastLateness is how old a block may be when it is final here, however short the chain's interval.
+const leastLateness = 2 * time.Second
+
 // A choresPause decides when a node puts off the work that no block waits for: see replica.PutOffChores. A low priority is not enough,
 // since on a full machine the kernel still gives three such threads as much as the one that executes blocks.
 //
@@ -48,7 +51,7 @@ func (n *Node) SlowDown(factor float64) {
 
 func (n *Node) notePace(now time.Time, final *chain.Header) {
 	if !chain.IsClosing(final.Height) {
-		n.chores.keepsPace = n.TrueTime(now).Sub(time.UnixMilli(int64(final.Time))) < n.electorate().LongestGap()
+		n.chores.keepsPace = n.TrueTime(now).Sub(time.UnixMilli(int64(final.Time))) < max(n.electorate().LongestGap(), leastLateness)
 	}
 }
 

@@ -20,6 +20,10 @@ import (
 // So a caller can't find out which refs other members have used.
 var errNotShown = errors.New("ref: this node holds no final instruction under it that you are a party to; if it is old, ask one that keeps the archive")
 
+func errIndexing() error {
+	return connect.NewError(connect.CodeUnavailable, errors.New("this node is still indexing its blocks, so it can't tell yet; ask again later, or ask another"))
+}
+
 // GetAuthorisation implements the schema.
 func (s *Server) GetAuthorisation(ctx context.Context, request *v1.GetAuthorisationRequest) (*v1.GetAuthorisationResponse, error) {
 	// This call reads a whole block, so it waits in the same queue as the listings.
@@ -28,10 +32,13 @@ func (s *Server) GetAuthorisation(ctx context.Context, request *v1.GetAuthorisat
 		return nil, err
 	}
 	defer release()
+	if s.backend.Ledger.WantAllRefs() {
+		return nil, errIndexing()
+	}
 	lagged := s.backend.Ledger.IndexLags()
 	proof, err := s.authorisationFor(token, name{request.Sender, request.Ref})
 	if err != nil && (lagged || s.backend.Ledger.IndexLags()) {
-		err = connect.NewError(connect.CodeUnavailable, errors.New("this archive is still indexing its blocks, so it can't tell yet; ask again later, or ask another"))
+		err = errIndexing()
 	} else if err != nil {
 		err = connect.NewError(connect.CodeNotFound, err)
 	}

@@ -180,23 +180,6 @@ func (r *Replica) nextBooksToSave() *dayBooks {
 	return books
 }
 
-// PutOffChores says whether to leave for later the mending of members' histories, the recalling of refs and an archive's index.
-// Each goes on as soon as a reader lacks what it would make. Checkpoints never wait: a block needs each one's root, and the
-// relays that are furthest behind need its pieces. Only the loop may call it.
-func (r *Replica) PutOffChores(putOff bool) {
-	if putOff != r.areChoresPutOff {
-		r.areChoresPutOff = putOff
-		r.missedRef.Store(nil)
-		r.shelves.entries.PutOffMending(putOff)
-	}
-}
-
-// mayRefsWait lets refs be recalled as far back as one that was missed. That is usually a retry's, and seconds old.
-func (r *Replica) mayRefsWait() bool {
-	missed := r.missedRef.Load()
-	return r.areChoresPutOff && (missed == nil || len(r.view.Load().places.Find(*missed)) > 0)
-}
-
 // indexTurnsPerCheckpoint is how many jobs for the ref indexes may run between the saving of two checkpoints. On a
 // machine that is slow to save checkpoints, another is always due, so without these turns the indexes would never be
 // extended.

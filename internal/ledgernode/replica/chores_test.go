@@ -37,6 +37,18 @@ func TestRefsThatArePutOffAreRecalledAsFarBackAsOneIsMissed(t *testing.T) {
 	}
 }
 
+// An authorisation takes the leaves of an instruction's approvals, and would silently lack any that had not been recalled.
+func TestAReaderThatWantsAllRefsWaitsUntilTheyAreRecalled(t *testing.T) {
+	relay := newWorld(t).validator()
+	_, sent := relay.leadTransfers(3 * testInterval)
+	if relay.restartWithoutChores(); !relay.WantAllRefs() {
+		t.Fatal("it need not wait")
+	}
+	if must.Succeed(t, relay.upkeep()); relay.WantAllRefs() || !relay.CheckRef(&sent[0]).Answered {
+		t.Error("it waits in vain")
+	}
+}
+
 func TestHistoriesThatArePutOffAreMendedOnceAReaderMeetsTheHole(t *testing.T) {
 	relay := newWorld(t).validator()
 	relay.lead(3 * testInterval)
@@ -65,7 +77,7 @@ func TestAHoleIsNotPutOffUntilItsBlocksArePruned(t *testing.T) {
 func TestAnArchivesIndexWaitsUnlessARefIsMissedOrItsQueueFills(t *testing.T) {
 	for name, resume := range map[string]func(*validator){
 		"the pause ends":  func(v *validator) { v.PutOffChores(false) },
-		"a ref is missed": func(v *validator) { v.missedRef.Store(new(ledger.RefKey)) },
+		"a ref is missed": func(v *validator) { v.pause.missedRef.Store(new(ledger.RefKey)) },
 		"its queue fills": func(v *validator) { v.archived.queue.count += maxQueuedRefs / 2 },
 	} {
 		archive := newWorld(t).validatorWith(store.Options{Archive: true})

@@ -91,7 +91,7 @@ func (r *Replica) newestLeaves(view *view, name refs.Name, askBucket bool) iter.
 			}
 		}
 		if askBucket && !isFound {
-			r.missedRef.Store(new(name.Key))
+			r.pause.missedRef.Store(new(name.Key))
 		}
 	}
 }
