@@ -17,6 +17,8 @@ type cadence struct {
 	interval time.Duration
 	// By its own clock, the client learned of the newest at learnedAt, and estimates that it was made at madeAt.
 	learnedAt, madeAt time.Time
+	// decisions are how long the last two took, or 0 if this machine's clock is plainly too far ahead to tell.
+	decisions [2]time.Duration
 }
 
 // note takes a new final block, and reports whether it is one of transfers. A closing block has its parent's time.
@@ -32,6 +34,9 @@ func (c *cadence) note(block *receipt.Block, now time.Time) bool {
 		c.gaps = [2]time.Duration{time.Duration(int64(block.Time-c.blockTime)) * time.Millisecond / pairs, c.gaps[0]}
 	}
 	c.madeAt = now.Add(-max(decisionTime, min(now.Sub(time.UnixMilli(int64(block.Time))), now.Sub(c.learnedAt))))
+	if c.decisions = [2]time.Duration{0, c.decisions[0]}; c.blocks > 0 && now.Sub(time.UnixMilli(int64(block.Time))) < 2*now.Sub(c.learnedAt) {
+		c.decisions[0] = now.Sub(c.madeAt)
+	}
 	c.blocks, c.height, c.blockTime, c.learnedAt = c.blocks+1, block.Height, block.Time, now
 	return true
 }
@@ -51,12 +56,20 @@ func (c *cadence) stall(now time.Time) time.Duration {
 	return min(max(now.Sub(c.learnedAt)-c.gap()-stallTime, 0)/2, longestBackOff)
 }
 
+// isDown reports whether the stall is longer than the slowest pair of a crowded network.
+func (c *cadence) isDown(now time.Time) bool { return c.stall(now) > stallTime }
+
 // slowness is how much longer than slowDecision the newest block took to decide, or the next is taking.
 func (c *cadence) slowness(now time.Time) time.Duration {
 	if c.blocks < 2 {
 		return 0
 	}
 	return max(c.learnedAt.Sub(c.madeAt), now.Sub(c.madeAt)-c.gap(), slowDecision) - slowDecision
+}
+
+// missCostsTwo reports whether blocks have lately been so slow that the next opens before what one has missed can be sent again.
+func (c *cadence) missCostsTwo() bool {
+	return max(c.decisions[0], c.decisions[1]) > max(c.interval-passMargin, slowDecision)
 }
 
 // overload is zero unless the newest block took far longer to decide than any outage explains, and is then the excess.

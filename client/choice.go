@@ -42,6 +42,10 @@ const (
 	majorBurden = 4
 	// batchBurden is for making batches, if the relay is no batcher. Half of the copies after a miss count it against batchers.
 	batchBurden = 5
+	// trustBurden is for words that other relays bear out, and doubtBurden for words that they don't. Those may be the liars, so
+	// it sends nobody away from the batchers. caughtBurden is for a word that no block has borne out either, and outweighs being
+	// far or no batcher.
+	trustBurden, doubtBurden, caughtBurden = -1, 4, 20
 	// triedBurden is for having had the submission before, and outweighs all of those. unfitBurden is for not working at present.
 	triedBurden, unfitBurden = 100, 1000
 )
@@ -52,8 +56,11 @@ func (c *Client) choose(s *submission, now time.Time) *link {
 	if len(fit) == 0 || !c.uplink.hasRoom(c.links, now) {
 		return nil
 	}
-	isFirst := s.tried.Len() == 0
+	isFirst, isSeconder := s.tried.Len() == 0, s.lacksSeconder()
 	if s.route.fixed && isFirst {
+		if isCaught := func(l *link) bool { return l.node.record.isCaught(now) }; count(fit, isCaught) < len(fit) {
+			fit = slices.DeleteFunc(fit, isCaught)
+		}
 		if count(fit, func(l *link) bool { return l.node.isBatcher }) > 2 {
 			fit = slices.DeleteFunc(fit, func(l *link) bool { return !l.node.isBatcher })
 		}
@@ -76,6 +83,7 @@ func (c *Client) choose(s *submission, now time.Time) *link {
 		add(triedBurden, s.tried.Has(l.validator))
 		add(batchBurden, !s.isReplicated && !l.node.isBatcher)
 		add(batchBurden, s.extraCopies > 0 && s.extraCopies%2 == 0 && l.node.isBatcher) // All batchers may be liars: see lineUp.
+		add(batchBurden, isSeconder && l.node.isBatcher == (len(s.copies)%2 == 0))      // The first is a batcher, since it may have to make one.
 		add(unfitBurden, !l.isFit(s.isTailed()))
 		return sum
 	}
@@ -117,6 +125,7 @@ func (p *nodePool) nearestTrip() time.Duration {
 
 func (l *link) burden(now time.Time) int {
 	burden := int(l.taken.at(now, time.Second)/entryRate) + minorBurden*int(l.lateness(now)/delayStep) + int(majorBurden*l.node.faults.at(now, faultMemory))
+	burden += l.node.record.burden(now)
 	if l.node.isReturning(now) || l.standIn {
 		burden += majorBurden
 	}

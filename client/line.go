@@ -51,6 +51,7 @@ type candidate struct {
 	isBatcher bool
 	lot       uint32
 	faults    fading
+	record    record
 	// failing says that the last link to the node failed, and that no new link has served yet.
 	failing bool
 	// awayAt is when the node came back from failing, or has last been behind since.

@@ -59,8 +59,8 @@ var errFastClock = errors.New("this machine's clock looks fast")
 // onRejections records what one relay's acknowledgement says against some of a submission's items. It answers an item at
 // once only if the client can confirm the fault for itself, which it can only for a bad signature.
 func (c *Client) onRejections(l *link, s *submission, said *v1.Acknowledgement) (answers []answer, _ error) {
-	certain := map[*envelope]error{}
-	for _, index := range slices.Concat(said.AskAgain, said.Open, slices.Collect(maps.Keys(said.Rejections))) {
+	certain, objected := map[*envelope]error{}, slices.Concat(said.AskAgain, said.Open, slices.Collect(maps.Keys(said.Rejections)))
+	for _, index := range objected {
 		if int64(index) >= int64(len(s.items)) {
 			return nil, fmt.Errorf("%w: a rejection of nothing", ErrForged)
 		}
@@ -71,6 +71,7 @@ func (c *Client) onRejections(l *link, s *submission, said *v1.Acknowledgement) 
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	hasAsked := s.deferred.Has(l.validator)
 	if len(said.AskAgain) > 0 {
 		s.askAgain(l, c.now())
 	}
@@ -96,6 +97,12 @@ func (c *Client) onRejections(l *link, s *submission, said *v1.Acknowledgement) 
 		}
 	}
 	c.submitAfresh(s, afresh)
+	if hasAsked {
+		s.backOff(l, c.cadence.stall(c.now()))
+	}
+	if s.awaitingSettlement == 0 {
+		c.awaitRest(s, l, count(objected, func(index uint32) bool { return !s.items[index].answered.Load() }), c.now())
+	}
 	return answers, nil
 }
 

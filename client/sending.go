@@ -14,6 +14,7 @@ import (
 //     if some relay is doing better.
 //   - A block has missed it, though it was replicated in good time. Its relay may have lied, and so may the next. So it
 //     goes to several, however they are doing. A copy of what is replicated makes no second batch.
+//   - It has only one relay's word, and a false one would be dear or likely: see word.go.
 //   - It is the oldest, blocks come, and it has waited for two of them: see probe.
 //
 // So a client that reaches one honest relay of a moving chain gets its receipts, however wrongly it has judged them all.
@@ -33,11 +34,16 @@ type relayCopy struct {
 	spreadBy   time.Time // when a relay in good health has cut it into a batch, and sent that round
 	blocks     int       // cadence.blocks when it was sent
 	replicated bool      // the relay has said that others have it
+	saidAt     time.Time // when it did
+	wasNew     bool      // that took it so long that it must have lacked the submission
+	wasLacked  bool      // a later relay has turned out to lack it since
+	wasMissed  bool      // a block has missed it since
 	isOwed     bool      // no other had, so to replicate it shows that this relay works
 	tailed     bool      // the relay was told to send no receipts
 	rejected   bool      // the relay has rejected some of it
 	referred   bool      // it has rejected some of it, which counts only after inquiryTime
 	askAgainAt time.Time // if not zero, when to withdraw it, since the relay will not answer some of it
+	objections int       // how many items the relay has objected to, if those wait for the rest: see rest.go
 }
 
 // live reports whether the relay does what the client needs of it. If a tail brings the receipts, its ledger may lag. But it
@@ -60,6 +66,7 @@ func (c *Client) reviewSubmissions(now time.Time) []answer {
 	c.backlogged = false
 	c.handOut(true, now)
 	c.handOut(false, now)
+	c.haveSeconded(now)
 	c.findHeldUp(now)
 	c.regather()
 	c.askForRoom(now)
@@ -116,7 +123,7 @@ func (c *Client) findMissed(now time.Time) {
 			continue
 		}
 		s.judgedAt = c.cadence.blocks
-		if s.isReplicated && len(s.copies) > 0 && c.wasSentInTime(s, now) && (s.misses == 0 || !c.mayBeCrowdedOut(s)) {
+		if s.isReplicated && len(s.copies) > 0 && c.wasSentInTime(s, s.sentAt, now) && (s.misses == 0 || !c.mayBeCrowdedOut(s)) {
 			c.noteMiss(s, now)
 		}
 		s.copies = slices.DeleteFunc(s.copies, func(held relayCopy) bool {
@@ -127,12 +134,12 @@ func (c *Client) findMissed(now time.Time) {
 
 // wasSentInTime reports whether the newest block should have held a submission. If that block was slow to decide, relays
 // are short of cores, and take as much longer over a busy member's.
-func (c *Client) wasSentInTime(s *submission, now time.Time) bool {
+func (c *Client) wasSentInTime(s *submission, sent, now time.Time) bool {
 	margin := passMargin + c.slack
 	if !s.express {
 		margin += c.cadence.slowness(now)
 	}
-	return s.sentAt.Before(c.cadence.madeAt.Add(-margin))
+	return sent.Before(c.cadence.madeAt.Add(-margin))
 }
 
 func (c *Client) hasReadNewest(s *submission) bool {
@@ -154,20 +161,24 @@ func (c *Client) noteMiss(s *submission, now time.Time) {
 	if !c.answeredAt.Before(c.cadence.learnedAt) { // The block has held others, so its proposer may only have been late.
 		share = 0.5
 	}
-	for _, held := range s.copies {
-		if held.rejected {
+	for i, held := range s.copies {
+		if held.rejected || !c.wasSentInTime(s, held.sent, now) {
 			continue
 		}
+		s.copies[i].wasMissed = held.replicated
+		c.catchIfFalse(s.copies[i], now)
 		if l := held.link; !c.mayBeCrowdedOut(s) && l.missedAt.Before(c.cadence.learnedAt) {
 			l.missedAt = now
 		}
 		held.link.node.blame(share, now)
 	}
 	switch s.misses++; {
-	case s.disputed > 0: // Otherwise each liar that keeps its rejection back would cost another block.
+	case s.isDisputed(): // Otherwise each liar that keeps its rejection back would cost another block.
 		s.extraCopies = poolSize
 	case !s.express && (s.misses == 1 || c.patience.isCongested(now)), c.heldUp[s.sender] > 0: // It may have come too late to be checked.
-		s.extraCopies = 1
+		if s.extraCopies = 1; !c.mayBeCrowdedOut(s) {
+			s.seconders = max(s.seconders, warySeconders)
+		}
 	default:
 		s.extraCopies = copiesPerMiss
 	}
@@ -176,6 +187,9 @@ func (c *Client) noteMiss(s *submission, now time.Time) {
 // probe sends the oldest submission to the relay that has gone longest without a probe, and asks for its receipts there. It
 // goes by nothing that the client has concluded of relays or tails.
 func (c *Client) probe(now time.Time) {
+	if c.cadence.isDown(now) { // The oldest is then old through no relay's fault, so its two blocks are yet to come.
+		c.probedAt = now
+	}
 	if len(c.queue) == 0 || c.cadence.stall(now) > 0 || !c.uplink.hasRoom(c.links, now) {
 		return
 	}
@@ -216,6 +230,9 @@ func (c *Client) sendTo(l *link, s *submission, tailed bool, now time.Time) {
 	s.tried.Add(l.validator)
 	c.trace("sent", s, l)
 	out := c.address(s.request(tailed), l, s.envelopes...)
+	if s.isBulk() && c.cadence.isDown(now) && !l.pressure.isRecent(now) { // Every desk has a backlog for it.
+		l.pressure.askAt = now
+	}
 	if s.isBulk() && l.pressure.isRecent(now) {
 		out.Room = s.roomRequest()
 	}

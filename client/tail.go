@@ -71,7 +71,7 @@ func (t *tail) timeout() time.Duration { return tailTimeout * (t.patience / minT
 // awaitsTail is for a submission that needs another copy. It reports whether its receipts may be in blocks that its tail has
 // yet to read. To send it meanwhile would have a relay look up each of its refs, just when reading is slow.
 func (c *Client) awaitsTail(s *submission) bool {
-	if !s.isReplicated || !s.isTailed() || s.disputed > 0 || s.deferred.Len() > 0 || s.tail.behindSince.IsZero() {
+	if !s.isReplicated || !s.isTailed() || s.isDisputed() || s.deferred.Len() > 0 || s.tail.behindSince.IsZero() {
 		return false
 	}
 	s.awaitsTailTo = cmp.Or(s.awaitsTailTo, c.final)

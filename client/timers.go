@@ -80,6 +80,9 @@ const (
 	probeMargin = 3 * time.Second
 	// faultMemory is for about how long a fault counts against a relay. suspicionTime is how long other failures are remembered.
 	faultMemory, suspicionTime = 30 * time.Second, time.Minute
+	// liarMemory is for how long a relay that was caught is a last resort. longestSpread is the most that a batch is given to
+	// reach a seconder, once it is said to be replicated.
+	liarMemory, longestSpread = 10 * time.Minute, time.Second
 	// A relay that is full is asked at most each roomInterval whether it has room, and counts as nearly full for pressureMemory.
 	roomInterval, pressureMemory = 250 * time.Millisecond, 5 * time.Second
 	// An overloaded relay is left alone for as long as it asks, within these bounds.

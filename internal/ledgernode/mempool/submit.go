@@ -242,8 +242,18 @@ func (p *Pool) reviewSubmissions() {
 // behind a flood on purpose.
 func (p *Pool) rescue() {
 	for _, s := range p.submissions.outstanding() {
-		if h := s.batch; h != nil && h.own == nil && p.lanes.holds(h) && (!h.isChecked() || p.now.Sub(h.checkedAt) > max(p.timetable.gap()/2, settleTime) || !p.lanes.isDue(h.slot)) {
+		if h := s.batch; h != nil && h.own == nil && p.lanes.holds(h) && (p.wasPassedOver(s) || !p.lanes.isDue(h.slot)) {
 			p.enqueue(s)
 		}
 	}
+}
+
+// wasPassedOver reports whether the last block could have had a submission's batch. That goes by when the block was shown,
+// and not by when it was ratified. Otherwise a slow block would have everything batched again that came while it was decided.
+func (p *Pool) wasPassedOver(s *submission) bool {
+	inTime := p.ceiling.blockAt.Add(-settleTime)
+	if !s.batch.isChecked() {
+		return s.arrivedAt.Before(inTime)
+	}
+	return s.batch.checkedAt.Before(inTime) && p.now.Sub(s.batch.checkedAt) > p.timetable.gap()/2
 }

@@ -1,0 +1,130 @@
+package client
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+// "Replicated" is only a relay's word. A block shows it to be false, but that costs the submission one block, or two if the
+// next has opened by then. So while a false word would be dear, or likely, the client has it seconded: it gives the
+// submission to a few more relays, each once the one before has spoken.
+//
+// If the word was true, they have the batch already, say so at once, and make no other. If it was false, the first honest
+// one batches the submission. So a seconder costs one relay a look at the envelope, and the network one batch in either case.
+//
+// That also tells a lie from a slow network. A block misses an honest relay's batch now and then, but the others have it.
+// So a relay is caught only if a block has missed its copy and a later relay has turned out to lack it.
+// journal/seconders.md has the measurements.
+const (
+	// A submission has slowSeconders while blocks take so long that a miss costs two, and warySeconders for suspicionTime
+	// after a relay was caught.
+	slowSeconders, warySeconders = 2, 3
+	// relaysPerSeconder keeps the cost of slowSeconders to a few hundredths of what the batch costs all relays.
+	relaysPerSeconder = 16
+	// mostSeconded is the number of copies at which seconding ends, however few of them count.
+	mostSeconded = poolSize / 2
+	// mostCaught leaves some batchers in the pool that have a clean record, however wrongly the client judges.
+	mostCaught = poolSize / 2
+)
+
+// A record is what has come of a relay's words.
+type record struct {
+	// doubt is the mean of what its latest words have earned it, in steps of burden.
+	doubt    fading
+	caughtAt time.Time
+}
+
+func (r *record) note(burden float64, now time.Time) {
+	r.doubt = fading{(r.doubt.at(now, faultMemory) + burden) / 2, now}
+}
+
+func (r *record) isCaught(now time.Time) bool { return now.Sub(r.caughtAt) < liarMemory }
+
+func (r *record) burden(now time.Time) int {
+	if r.isCaught(now) {
+		return caughtBurden
+	}
+	return int(math.Round(r.doubt.at(now, faultMemory)))
+}
+
+// isWary reports whether some relay has lately been caught. Liars seldom come alone.
+func (c *Client) isWary(now time.Time) bool {
+	return slices.ContainsFunc(c.links, func(l *link) bool { return now.Sub(l.node.record.caughtAt) < suspicionTime })
+}
+
+// isInBacklog reports whether a submission would have to wait whoever had it, so that more copies would only be more work.
+func (c *Client) isInBacklog(s *submission, now time.Time) bool {
+	return c.cadence.isDown(now) || !s.express && c.patience.isCongested(now)
+}
+
+// secondersFor returns how many relays should second a word that is given now.
+func (c *Client) secondersFor(s *submission, now time.Time) int {
+	switch {
+	case c.isInBacklog(s, now):
+		return 0
+	case c.isWary(now):
+		return warySeconders
+	case c.cadence.missCostsTwo():
+		return min(slowSeconders, max(len(c.candidates)/relaysPerSeconder, 1))
+	}
+	return 0
+}
+
+// haveSeconded sends each submission whose turn has come to its next seconder.
+func (c *Client) haveSeconded(now time.Time) {
+	for _, s := range c.queue {
+		if s.lacksSeconder() && !c.isInBacklog(s, now) && c.hasHadItsSay(s.copies[len(s.copies)-1], now) && !c.awaitsTail(s) {
+			sentAt := s.sentAt
+			c.sendCopy(s, now)
+			s.sentAt = sentAt // Or liars could put the next block's verdict off, by speaking in turn.
+		}
+	}
+}
+
+func (s *submission) lacksSeconder() bool {
+	return s.seconders > 0 && s.outstanding > 0 && !s.isDisputed() && len(s.copies) < mostSeconded && !s.isOverdue() && count(s.copies, relayCopy.counts) <= s.seconders
+}
+
+// hasHadItsSay reports whether to go on to the next relay. A batch that was slow to reach a few relays is slow to reach
+// the rest, and a seconder that it has yet to reach would make another.
+func (c *Client) hasHadItsSay(held relayCopy, now time.Time) bool {
+	if held.replicated {
+		return now.Sub(held.saidAt) >= min(held.saidAt.Sub(held.sent)/2, longestSpread)
+	}
+	return now.After(held.spreadBy) && now.Sub(held.sent) > c.replicationTime(now)
+}
+
+// weighWords is called as a relay says that its copy is replicated. If that took it a while, it lacked what others had called so.
+func (c *Client) weighWords(s *submission, last *relayCopy, now time.Time) {
+	if c.isInBacklog(s, now) {
+		return
+	}
+	last.wasNew = now.Sub(last.sent) > last.link.shortestTrip+last.link.lateness(now)+c.slack+doubtTime
+	borneOut := 0.0
+	if c.isWary(now) { // Otherwise it would only gather the desk's envelopes at fewer relays.
+		borneOut = trustBurden
+	}
+	for i := range s.copies {
+		switch held := &s.copies[i]; {
+		case !held.replicated || held.wasLacked || held.saidAt.After(last.sent):
+		case last.wasNew:
+			held.wasLacked = true
+			held.link.node.record.note(doubtBurden, now)
+			c.catchIfFalse(*held, now)
+		case held.isOwed || held.wasNew: // Any liar can say that it has what others have spread.
+			held.link.node.record.note(borneOut, now)
+		}
+	}
+}
+
+func (c *Client) catchIfFalse(held relayCopy, now time.Time) {
+	if !held.wasLacked || !held.wasMissed {
+		return
+	}
+	held.link.node.record.caughtAt, held.link.missedAt = now, now
+	caught := slices.DeleteFunc(slices.Clone(c.links), func(l *link) bool { return !l.node.record.isCaught(now) })
+	if len(caught) > mostCaught {
+		slices.MinFunc(caught, func(a, b *link) int { return a.node.record.caughtAt.Compare(b.node.record.caughtAt) }).node.record = record{}
+	}
+}
