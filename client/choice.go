@@ -83,7 +83,8 @@ func (c *Client) choose(s *submission, now time.Time) *link {
 		add(triedBurden, s.tried.Has(l.validator))
 		add(batchBurden, !s.isReplicated && !l.node.isBatcher)
 		add(batchBurden, s.extraCopies > 0 && s.extraCopies%2 == 0 && l.node.isBatcher) // All batchers may be liars: see lineUp.
-		add(batchBurden, isSeconder && l.node.isBatcher == (len(s.copies)%2 == 0))      // The first is a batcher, since it may have to make one.
+		add(batchBurden, isSeconder && len(s.copies) == 1 && !l.node.isBatcher)         // It may have to make a batch.
+		add(batchBurden, isSeconder && len(s.copies) == seconders && l.node.isBatcher)
 		add(unfitBurden, !l.isFit(s.isTailed()))
 		return sum
 	}

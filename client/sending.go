@@ -177,7 +177,7 @@ func (c *Client) noteMiss(s *submission, now time.Time) {
 		s.extraCopies = poolSize
 	case !s.express && (s.misses == 1 || c.patience.isCongested(now)), c.heldUp[s.sender] > 0: // It may have come too late to be checked.
 		if s.extraCopies = 1; !c.mayBeCrowdedOut(s) {
-			s.seconders = max(s.seconders, warySeconders)
+			s.seconders = max(s.seconders, seconders)
 		}
 	default:
 		s.extraCopies = copiesPerMiss

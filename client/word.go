@@ -17,11 +17,10 @@ import (
 // So a relay is caught only if a block has missed its copy and a later relay has turned out to lack it.
 // journal/seconders.md has the measurements.
 const (
-	// A submission has slowSeconders while blocks take so long that a miss costs two, and warySeconders for suspicionTime
-	// after a relay was caught.
-	slowSeconders, warySeconders = 2, 3
-	// relaysPerSeconder keeps the cost of slowSeconders to a few hundredths of what the batch costs all relays.
-	relaysPerSeconder = 16
+	// seconders is how many a submission has for suspicionTime after a relay was caught, and while blocks take so long that a
+	// miss costs two. For slow blocks alone there is one for each relaysPerSeconder, since those may come of a lack of cores:
+	// each then costs about a thirtieth of what the batch costs all relays.
+	seconders, relaysPerSeconder = 3, 12
 	// mostSeconded is the number of copies at which seconding ends, however few of them count.
 	mostSeconded = poolSize / 2
 	// mostCaught leaves some batchers in the pool that have a clean record, however wrongly the client judges.
@@ -64,9 +63,9 @@ func (c *Client) secondersFor(s *submission, now time.Time) int {
 	case c.isInBacklog(s, now):
 		return 0
 	case c.isWary(now):
-		return warySeconders
+		return seconders
 	case c.cadence.missCostsTwo():
-		return min(slowSeconders, max(len(c.candidates)/relaysPerSeconder, 1))
+		return min(seconders, max(len(c.candidates)/relaysPerSeconder, 1))
 	}
 	return 0
 }

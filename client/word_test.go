@@ -95,7 +95,7 @@ func TestABusyMembersBacklogIsNotSeconded(t *testing.T) {
 			c.onReplicated(l, single.number)
 		}
 	}
-	if len(file.copies) != 1 || len(single.copies) != 1+warySeconders {
+	if len(file.copies) != 1 || len(single.copies) != 1+seconders {
 		t.Errorf("the file has %d copies, and a quiet member's transfer %d", len(file.copies), len(single.copies))
 	}
 }

@@ -12,6 +12,7 @@
 //	ceiling               holding back a member that makes every block slow
 //	rations               leaving at the desks what the settlement clock can't carry
 //	speed                 how much all relays together let wait, and how much this one's memory holds
+//	overhead              letting more wait while votes are slow
 //	congestion            taking and asking for less while the links are full
 //	timetable, cut        when to make a batch, and which lane it goes in
 //	slot, lanes           a batch's place, and each relay's credit
@@ -166,6 +167,7 @@ type Pool struct {
 	putOffUntil time.Time
 	executing   speedometer
 	throughput  throughput
+	overhead    overhead
 	stats       Stats
 
 	submissions submissions

@@ -97,4 +97,4 @@ func (p *Pool) memoryWindow() int {
 
 // intakeWindow bounds what this relay takes from desks. What it proposes doesn't go by its memory: it must hold what others
 // have taken anyway, and they would refuse a block that left that out.
-func (p *Pool) intakeWindow() int { return min(p.window(), p.memoryWindow()) }
+func (p *Pool) intakeWindow() int { return min(p.stretchedWindow(), p.memoryWindow()) }

@@ -251,7 +251,8 @@ func (p *Pool) rescue() {
 // wasPassedOver reports whether the last block could have had a submission's batch. That goes by when the block was shown,
 // and not by when it was ratified. Otherwise a slow block would have everything batched again that came while it was decided.
 func (p *Pool) wasPassedOver(s *submission) bool {
-	inTime := p.ceiling.blockAt.Add(-settleTime)
+	shownAt := p.ceiling.blockAt
+	inTime := shownAt.Add(-max(settleTime, p.now.Sub(shownAt))) // Where votes are slow to spread, so are batches.
 	if !s.batch.isChecked() {
 		return s.arrivedAt.Before(inTime)
 	}
