@@ -85,11 +85,11 @@ func (s *submission) lacksSeconder() bool {
 	return s.seconders > 0 && s.outstanding > 0 && !s.isDisputed() && len(s.copies) < mostSeconded && !s.isOverdue() && count(s.copies, relayCopy.counts) <= s.seconders
 }
 
-// hasHadItsSay reports whether to go on to the next relay. A batch that was slow to reach a few relays is slow to reach
-// the rest, and a seconder that it has yet to reach would make another.
+// hasHadItsSay reports whether to go on to the next relay. A new batch is first given time to reach that one, which would
+// otherwise make another. It takes longer if it was slow to reach a few relays, or if votes are slow.
 func (c *Client) hasHadItsSay(held relayCopy, now time.Time) bool {
 	if held.replicated {
-		return now.Sub(held.saidAt) >= min(held.saidAt.Sub(held.sent)/2, longestSpread)
+		return !held.isOwed && !held.wasNew || now.Sub(held.saidAt) >= min(max(held.saidAt.Sub(held.sent)/2, c.cadence.decisions[0]/4), longestSpread)
 	}
 	return now.After(held.spreadBy) && now.Sub(held.sent) > c.replicationTime(now)
 }
