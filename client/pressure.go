@@ -20,6 +20,14 @@ type pressure struct {
 	// A relay that refuses any other is left alone for as long as it asks, and then gets one at a time until it takes one.
 	// Copies of what is replicated add nothing to what waits for a block, so it usually takes those all the same.
 	pausedUntil, copiesPausedUntil time.Time
+	// tookAt is when the relay began to serve, or last took a busy member's submission.
+	tookAt time.Time
+}
+
+// backOff is how much longer to leave a full relay alone in a stall. One that has just returned starts slowly, and has more
+// room with each cut. So this grows only from when it last had some.
+func (p *pressure) backOff(stall time.Duration, now time.Time) time.Duration {
+	return min(stall, now.Sub(p.tookAt)/2)
 }
 
 func (p *pressure) pauseFor(isReplicated bool) *time.Time {
@@ -71,7 +79,7 @@ func (c *Client) askForRoom(now time.Time) {
 	at := slices.IndexFunc(c.queue, func(s *submission) bool { return s.isBulk() && s.isOverdue() })
 	for _, l := range c.links {
 		switch {
-		case !l.pressure.full || now.Sub(l.pressure.askAt) <= c.cadence.stall(now)/2 || l.owesRoom() || len(l.unacknowledged) >= maxUnacknowledged:
+		case !l.pressure.full || now.Sub(l.pressure.askAt) <= l.pressure.backOff(c.cadence.stall(now), now)/2 || l.owesRoom() || len(l.unacknowledged) >= maxUnacknowledged:
 		case at >= 0:
 			l.enqueue(nil, outgoing{SettleRequest: &v1.SettleRequest{Room: c.queue[at].roomRequest()}}, now)
 		case len(c.heldUp) > 0: // A large envelope is being gathered, so the relay must be asked first however long that takes.
