@@ -81,11 +81,11 @@ func (p *Pool) timePair(block *chain.Block) {
 		c.noteShown(block.Iteration, p.now)
 		c.block, c.blockAt = block, c.shownAt[block.Iteration]
 		clear(c.shownAt)
-		p.timeHalf(false, p.shelf.knownLoad(block))
+		p.timeTransfers(p.shelf.knownLoad(block))
 	} else if c.block != nil && c.block.Height+1 == block.Height {
 		load, took := p.shelf.knownLoad(c.block), max(p.now.Sub(c.blockAt), p.limits.leastInterval/2)
 		p.throughput.add(load, took)
-		if p.timeHalf(true, load); !p.isCongested() { // To hold a member back gains nothing if it is the votes that are slow.
+		if p.timeClosing(); !p.isCongested() { // To hold a member back gains nothing if it is the votes that are slow.
 			took = min(took, 2*slowestPeer*p.timeFor(load))
 		}
 		var loads map[uint64]int

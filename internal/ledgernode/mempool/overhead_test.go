@@ -31,8 +31,12 @@ func TestTheWindowStretchesForSlowVotesAndNotForSlowWork(t *testing.T) {
 			branch = append(branch, w.blockOf(uint64(len(branch)+1)))
 			pool.Ratified(w.now, branch)
 		}
-		if got := float64(pool.intakeWindow()) / float64(pool.window()); got < c.least || got > c.most {
+		if got := float64(pool.stretchedWindow(pool.overhead.lasting())) / float64(pool.window()); got < c.least || got > c.most {
 			t.Errorf("%s: it is %.2f times as large", name, got)
+		}
+		w.run(time.Minute)
+		if pool.Tick(w.now); pool.intakeWindow() != mostStretch*pool.window() {
+			t.Errorf("%s: in a stall it takes %d, with a window of %d", name, pool.intakeWindow(), pool.window())
 		}
 		if pool.SpareMemory = func() int { return 0 }; pool.intakeWindow() > MaxSize {
 			t.Errorf("%s: with no spare memory it is %d", name, pool.intakeWindow())

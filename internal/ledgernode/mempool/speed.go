@@ -7,7 +7,7 @@ import (
 
 const (
 	// windowTime is how much work relays let wait for a block. It must cover a block interval and the time to ratify the
-	// block, or the window would hold back relays that can keep up.
+	// block, or the window would hold back relays that can keep up. For slower votes, see overhead.go.
 	windowTime = 5 * time.Second
 	// speedHalfLife is how much of some work it takes for a measurement of its speed to count half.
 	speedHalfLife = 500 * time.Millisecond
@@ -35,6 +35,10 @@ func (s *speedometer) add(load int, took time.Duration) {
 }
 
 func (s *speedometer) secondsPerByte() float64 { return s.seconds / s.load }
+
+func (s *speedometer) timeFor(load int) time.Duration {
+	return time.Duration(float64(load) * s.secondsPerByte() * float64(time.Second))
+}
 
 // Executed tells the pool how long the ledger took to execute a block with these batches.
 func (p *Pool) Executed(batches []*Batch, took time.Duration) {
@@ -68,7 +72,7 @@ func (p *Pool) secondsPerByte() float64 {
 
 // timeFor is how long this relay takes to check and execute some load.
 func (p *Pool) timeFor(load int) time.Duration {
-	return time.Duration(float64(load) * p.secondsPerByte() * float64(time.Second))
+	return p.checker.speed.timeFor(load) + p.executing.timeFor(load)
 }
 
 // window is the load that honest relays together let wait in their bulk lanes: what this one can check and execute in
@@ -97,4 +101,6 @@ func (p *Pool) memoryWindow() int {
 
 // intakeWindow bounds what this relay takes from desks. What it proposes doesn't go by its memory: it must hold what others
 // have taken anyway, and they would refuse a block that left that out.
-func (p *Pool) intakeWindow() int { return min(p.stretchedWindow(), p.memoryWindow()) }
+func (p *Pool) intakeWindow() int {
+	return min(p.stretchedWindow(p.overhead.latest(p.overdue())), p.memoryWindow())
+}
