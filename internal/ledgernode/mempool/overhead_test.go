@@ -35,7 +35,7 @@ func TestTheWindowStretchesForSlowVotesAndNotForSlowWork(t *testing.T) {
 			t.Errorf("%s: it is %.2f times as large", name, got)
 		}
 		w.run(time.Minute)
-		if pool.Tick(w.now); pool.intakeWindow() != mostStretch*pool.window() {
+		if pool.Tick(w.now); pool.intakeWindow() != min(mostStretch*pool.window(), 3*pool.limits.block) {
 			t.Errorf("%s: in a stall it takes %d, with a window of %d", name, pool.intakeWindow(), pool.window())
 		}
 		if pool.SpareMemory = func() int { return 0 }; pool.intakeWindow() > MaxSize {
