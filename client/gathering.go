@@ -203,7 +203,12 @@ func (c *Client) waitsForLastCall(g *gathering, now time.Time) bool {
 	gap, left, slowness := c.cadence.gap(), c.cadence.untilBlock(now.Add(c.lastCall())), c.cadence.slowness(now)
 	isKept := slowness < slowDecision && c.cadence.gaps[0] < max(c.cadence.interval, pacedInterval)*9/8 && left > gap*15/100 && left < gap*40/100
 	return slowness > 0 && !isKept && !g.signed && !g.ahead && c.senders[g.sender] > 0 && now.Sub(g.beganAt) < gap &&
-		left < gap*3/4 && 4*count(c.links, func(l *link) bool { return l.lateness(now) >= delayStep }) > len(c.links)
+		left < gap*3/4 && c.areRelaysBusy(now)
+}
+
+// areRelaysBusy reports whether over a quarter of the pool is slow to answer.
+func (c *Client) areRelaysBusy(now time.Time) bool {
+	return 4*count(c.links, func(l *link) bool { return l.lateness(now) >= delayStep }) > len(c.links)
 }
 
 // isInUse reports whether a relay has an envelope to replicate, or will probably get one that is about to leave. It is pinged

@@ -18,9 +18,9 @@ import (
 // journal/seconders.md has the measurements.
 const (
 	// seconders is how many a submission has for suspicionTime after a relay was caught, and while blocks take so long that a
-	// miss costs two. For slow blocks alone there is one for each relaysPerSeconder, since those may come of a lack of cores:
-	// each then costs about a thirtieth of what the batch costs all relays.
-	seconders, relaysPerSeconder = 3, 12
+	// miss costs two. Slow blocks may come of a lack of cores, and a seconder does about 40% of one relay's work on a row. So for
+	// those alone there is one for each relaysPerSeconder, or for each busyRelaysPerSeconder if relays are slow to answer too.
+	seconders, relaysPerSeconder, busyRelaysPerSeconder = 3, 12, 48
 	// mostSeconded is the number of copies at which seconding ends, however few of them count.
 	mostSeconded = poolSize / 2
 	// mostCaught leaves some batchers in the pool that have a clean record, however wrongly the client judges.
@@ -64,6 +64,8 @@ func (c *Client) secondersFor(s *submission, now time.Time) int {
 		return 0
 	case c.isWary(now):
 		return seconders
+	case c.cadence.missCostsTwo() && c.areRelaysBusy(now):
+		return min(seconders, len(c.candidates)/busyRelaysPerSeconder)
 	case c.cadence.missCostsTwo():
 		return min(seconders, max(len(c.candidates)/relaysPerSeconder, 1))
 	}

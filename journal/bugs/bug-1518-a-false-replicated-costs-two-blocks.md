@@ -1,11 +1,13 @@
 # Bug 1518: a censor that says "replicated" costs a row two blocks
 
-**Open.** Found by a model-run study of runs with 2,000 validators on 122 machines of two cores.
+Found by a model-run study of runs with 2,000 validators on 122 machines of two cores.
 
-**How it shows.** With a fifth of stake censoring, rows waited 4 s for each liar that they met. On real processes with cores to spare and long round trips, about 370 rows were late.
+**How it showed.** With a fifth of stake censoring, rows waited 4 s for each liar that they met. On real processes with cores to spare and long round trips, about 300 rows were late.
 
-**Cause.** A client learns of the lie only from a block. If a block takes nearly its interval, the next has opened by then. `noteMiss` then gives a busy member's submission only one more copy, which may go to another liar.
+**Cause.** A client learned of the lie only from a block. If a block takes nearly its interval, the next has opened by then. It gave a busy member's submission only one more copy, and took that relay's word too. And it could not tell a lie from a late batch, so it blamed lightly, and chose the same liars again.
 
-**Tried.** A client that trusts no single relay for 30 s after a miss had 0 or 1 late rows, and made relays send 28% more bytes. It failed three of the client's tests, and was not taken.
+**Fix.** While a miss would cost two blocks, or once a liar has been caught, [a word is seconded](../seconders.md) by up to three more relays in turn. A relay is caught if a block missed its copy and a later relay lacked it, and is then left alone for ten minutes.
 
-**Test.** `TestALiarCostsOneBlockThoughBlocksTakeNearlyTheirInterval` is expected to fail. It shows the cost of one liar, and not that of several in a row.
+**Cost.** None on a calm day. Under censorship desks send each row up to four times, and relays send about 4% more.
+
+**Tests.** `TestALiarCostsOneBlockThoughBlocksTakeNearlyTheirInterval`, `TestNoRowIsLateBehindLiarsHoweverBusyItsMember` and `TestARelayThatWasCaughtIsLeftAloneForMinutes`.
