@@ -41,7 +41,7 @@ func (p *Pool) bulkRoom() int {
 	if p.hasOpenedInStall() {
 		return min(p.window()/2, p.limits.block/firstShare)
 	}
-	return p.window() / 2
+	return p.stretchedWindow(p.overhead.lasting()) / 2
 }
 
 // A Shortfall is the load that a selection leaves waiting, and what may explain that.
