@@ -112,7 +112,7 @@ func byAgeAndDepth(byArrival, byDepth []*heldBatch) (merged []*heldBatch) {
 // Full reports whether a block that is held may have had no room for one more batch.
 func (p *Pool) Full(block *chain.Block) bool {
 	limits, load := p.limitsIn(block.Electorate), p.shelf.knownLoad(block)
-	return len(block.Batches) >= limits.blockBatches || load+MaxSize > limits.block || load >= p.bulkRoom()
+	return len(block.Batches) >= limits.blockBatches || load+MaxSize > limits.block || load >= min(p.bulkRoom(), p.window()/2)
 }
 
 // Censors reports whether a candidate, which is a child of the branch, leaves out a slot that has been held here since
