@@ -184,7 +184,7 @@ func (k *Keys) VerifySums(claims []Claim) bool {
 	return verifyTogether(keys, hashes, sums)
 }
 
-// verifyTogether is verify for each key, with its own hash and signature. The keys must be in their subgroup. It overwrites the others.
+// verifyTogether is verify for each key, with its own hash and signature. The keys must be in their subgroup. It overwrites all three lists.
 func verifyTogether(keys []keyPoint, hashes, signatures []signaturePoint) bool {
 	for i := range keys {
 		if !isSoundSignature(&signatures[i]) {
@@ -193,6 +193,12 @@ func verifyTogether(keys []keyPoint, hashes, signatures []signaturePoint) bool {
 		if i > 0 {
 			weight := drawWeights(1)
 			hashes[i], signatures[i] = *weigh(&hashes[i], weight), *weigh(&signatures[i], weight)
+		}
+	}
+	for i := len(keys) - 1; i > 0; i-- { // Neighbours with one key, such as a ticket and its proposal, share a Miller loop too.
+		if keys[i] == keys[i-1] {
+			hashes[i-1] = *addSignatures(hashes[i-1 : i+1])
+			keys, hashes = slices.Delete(keys, i, i+1), slices.Delete(hashes, i, i+1)
 		}
 	}
 	return len(keys) > 0 && pairingsMatch(keys, hashes, addSignatures(signatures))

@@ -37,8 +37,8 @@ type Network struct {
 	*schedule
 	// signed, if not nil, says by their encodings which certificates have sound signatures: see Remembering.
 	signed map[string]bool
-	// putOff, if not nil, gathers the certificates whose signatures VerifyTogether has yet to check.
-	putOff *[]*Certificate
+	// putOff, if not nil, gathers the signatures that VerifyTogether has yet to check.
+	putOff *[]putOffClaim
 }
 
 // NewNetwork returns the network of a genesis file. That network knows no later table: for those, use epoch.NewHistory.
@@ -98,9 +98,8 @@ func (n *Network) Message(statement Statement) []byte {
 
 // VerifyVote checks one vote's signature.
 func (n *Network) VerifyVote(vote Vote) bool {
-	n, err := n.For(vote.Electorate)
-	return err == nil && n.Table.Has(vote.Signer) &&
-		n.Keys.VerifyEach([]uint32{uint32(vote.Signer)}, n.Message(vote.Statement), []bls.Signature{vote.Signature})
+	own, err := n.For(vote.Electorate)
+	return err == nil && own.Table.Has(vote.Signer) && n.verifySignature(own, vote.Signer, own.Message(vote.Statement), vote.Signature)
 }
 
 // isBySeats reports whether the votes for a statement are weighed by the seats of a drawn committee.
@@ -233,28 +232,44 @@ func (n *Network) verifyCertificate(certificate *Certificate, threshold func(*Ne
 // VerifyTogether runs verify on a copy of the network that puts off the signatures of certificates, and then checks
 // them together, which is cheaper. So verify must act on nothing, and must not keep the copy.
 func (n *Network) VerifyTogether(verify func(*Network) error) error {
-	var certificates []*Certificate
+	var all []putOffClaim
 	copied := *n
-	copied.putOff = &certificates
+	copied.putOff = &all
 	if err := verify(&copied); err != nil {
 		return err
 	}
-	for len(certificates) > 0 {
-		electorate := certificates[0].Electorate
+	for len(all) > 0 {
+		electorate := all[0].electorate
 		var claims []bls.Claim
-		for ; len(certificates) > 0 && certificates[0].Electorate == electorate; certificates = certificates[1:] {
-			claims = append(claims, n.claimOf(certificates[0]))
+		for ; len(all) > 0 && all[0].electorate == electorate; all = all[1:] {
+			claims = append(claims, all[0].Claim)
 		}
 		if own, err := n.For(electorate); err != nil || !own.Keys.VerifySums(claims) {
-			return errors.New("a certificate has a wrong signature, or is from another chain")
+			return errors.New("a signature is wrong, or is from another chain")
 		}
 	}
 	return nil
 }
 
+type putOffClaim struct {
+	bls.Claim
+	electorate Electorate
+}
+
+// verifySignature checks one signer's signature by an electorate's keys, or leaves that to VerifyTogether.
+func (n *Network) verifySignature(own *Network, signer stake.Index, message []byte, signature bls.Signature) bool {
+	signers, signatures := []uint32{uint32(signer)}, []bls.Signature{signature}
+	if n.putOff == nil {
+		return own.Keys.VerifyEach(signers, message, signatures)
+	}
+	sum, isPoint := own.Keys.Add(signatures)
+	*n.putOff = append(*n.putOff, putOffClaim{bls.Claim{Signers: signers, Message: message, Sum: sum}, own.Electorate})
+	return isPoint
+}
+
 func (n *Network) verifySignersOnce(certificate *Certificate) bool {
 	if n.putOff != nil {
-		*n.putOff = append(*n.putOff, certificate)
+		*n.putOff = append(*n.putOff, putOffClaim{n.claimOf(certificate), certificate.Electorate})
 		return true
 	}
 	if n.signed == nil {

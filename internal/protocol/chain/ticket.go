@@ -100,17 +100,16 @@ func (n *Network) hasDeputies() bool {
 
 // VerifyTicket reports whether a proposed block has the ticket that its iteration needs.
 func (n *Network) VerifyTicket(block *Block) bool {
-	n, err := n.For(block.Electorate)
+	own, err := n.For(block.Electorate)
 	if err != nil {
 		return false
 	}
-	ticket, wave := block.Ticket, n.Wave(block.Iteration)
+	ticket, wave := block.Ticket, own.Wave(block.Iteration)
 	if ticket == nil {
-		return n.IsSequential(block.Iteration) && (block.Deputy == 0 || n.hasDeputies())
+		return own.IsSequential(block.Iteration) && (block.Deputy == 0 || own.hasDeputies())
 	}
-	iteration, won := n.TicketIteration(ticket, wave)
-	return won && iteration == block.Iteration &&
-		n.Keys.VerifyEach([]uint32{uint32(ticket.Proposer)}, n.TicketMessage(block.Height, wave), []bls.Signature{ticket.Signature})
+	iteration, won := own.TicketIteration(ticket, wave)
+	return won && iteration == block.Iteration && n.verifySignature(own, ticket.Proposer, own.TicketMessage(block.Height, wave), ticket.Signature)
 }
 
 // appendTurn appends the proposer's right to propose: 0 for none, 1 and a ticket, or one more than a deputy's number.
