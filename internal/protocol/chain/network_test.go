@@ -240,31 +240,21 @@ func TestEachRoundOfAPairHasCollectorsOfItsOwn(t *testing.T) {
 	}
 }
 
-// Equal stakes have the most anchors for their relays.
-func TestNobodyStandsInForTheAnchorsOfUpTo256Relays(t *testing.T) {
-	network := chaintest.New(t, slices.Repeat([]uint64{1}, 365))
-	if len(network.Relays()) < 256 || !slices.Equal(network.AnchorsOf(chain.Hash{7}, 0), network.Anchors()) {
-		t.Errorf("%d relays turn to %v", len(network.Relays()), network.AnchorsOf(chain.Hash{7}, 0))
-	}
-}
-
-func TestTheStandInsForManyAnchorsDoubleUntilItIsTheAnchorsTurn(t *testing.T) {
+func TestTheFirstStandInsAlwaysServeAndEveryOtherRelayInItsTurn(t *testing.T) {
 	network := chaintest.New(t, slices.Repeat([]uint64{1}, 400))
-	if slices.Equal(network.AnchorsOf(chain.Hash{7}, 0), network.AnchorsOf(chain.Hash{9}, 0)) {
-		t.Error("they are not drawn afresh after each closing block")
+	first := stake.SetOf(network.StandInsOf(chain.Hash{7}, 0)...)
+	if first.Len() != 8 || first.HasAll(stake.SetOf(network.StandInsOf(chain.Hash{9}, 0)...)) {
+		t.Errorf("they are %v, and are not drawn afresh after each closing block", first)
 	}
-	var earlier stake.Set
-	for repeats, want := range []int{16, 32, 64, 128} {
-		standIns := stake.SetOf(network.AnchorsOf(chain.Hash{7}, repeats)...)
-		if standIns.Len() != want || !standIns.HasAll(earlier) {
-			t.Errorf("after %d repeats they are %v", repeats, network.AnchorsOf(chain.Hash{7}, repeats))
+	var served stake.Set
+	for repeats := range (len(network.Relays()) + 7) / 8 {
+		standIns := network.StandInsOf(chain.Hash{7}, repeats)
+		if served.AddAll(stake.SetOf(standIns...)); len(standIns) > 16 || !stake.SetOf(standIns...).HasAll(first) {
+			t.Errorf("after %d repeats they are %v", repeats, standIns)
 		}
-		earlier = standIns
 	}
-	for _, repeats := range []int{4, 5, 1000} {
-		if !slices.Equal(network.AnchorsOf(chain.Hash{7}, repeats), network.Anchors()) {
-			t.Errorf("after %d repeats they are still not the anchors", repeats)
-		}
+	if served.Len() != len(network.Relays()) || len(network.StandInsOf(chain.Hash{7}, 1000)) <= 8 {
+		t.Errorf("%d of %d relays have served", served.Len(), len(network.Relays()))
 	}
 }
 

@@ -224,7 +224,7 @@ func TestTheStandInsOfAFlatTableAreNotKnownBeforeTheLastClosingBlock(t *testing.
 		return stake.SetOf(relay.takeEffects().Send[0].To...)
 	}
 	first, second := askedAfter(chain.Hash{1}), askedAfter(chain.Hash{2})
-	if both := slices.Collect(first.Shared(second)); first.Len() != 16 || second.Len() != 16 || len(both) > 4 {
+	if both := slices.Collect(first.Shared(second)); first.Len() != 8 || second.Len() != 8 || len(both) > 2 {
 		t.Errorf("it asks %d or %d relays, and %v whatever the block", first.Len(), second.Len(), both)
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/waits"
 )
 
 // readiness carries the sums of Ready votes for a change of the stake table.
@@ -50,6 +51,7 @@ func (r *Router) Successor() *Router {
 	if r.fitsRole() {
 		return nil
 	}
+	r.waits.SetCores(waits.Cores{}) // A leaf would never look again.
 	config := r.config
 	config.Seed = r.seeds.Next()
 	return newRouter(config, r.core, r.clock)

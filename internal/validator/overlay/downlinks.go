@@ -163,7 +163,7 @@ func (d *downlinks) tend() {
 // isSlow reports whether the height is overdue, or a vote of all stake has waited too long for its certificate.
 func (d *downlinks) isSlow() bool {
 	return d.resends.count > 0 || slices.ContainsFunc(d.tallies.all, func(t *tally) bool {
-		return t.bundles > 0 && t.statement.Kind.ShowsRatified() && d.holdsUpDesks(t.statement) && d.clock.Due(t.beganAt.Add(d.waits.Waking()))
+		return d.awaitsAllStake(t) && d.clock.Due(t.beganAt.Add(d.waits.Waking()))
 	})
 }
 

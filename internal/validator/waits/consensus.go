@@ -25,7 +25,7 @@ func (t *Table) SequentialIterations() uint32 { return t.parameters.SequentialIt
 func (t *Table) Crowded() time.Duration { return t.crowded }
 
 // IsCrowded reports whether Crowded outlasts the usual timeout.
-func (t *Table) IsCrowded() bool { return t.slowdown > roomySlowdown+2 }
+func (t *Table) IsCrowded() bool { return t.slowdownNow() > roomySlowdown+2 }
 
 // Proposer is how long a relay waits to hear from a proposer, which takes
 // fewer trips than validating its candidate.

@@ -66,6 +66,19 @@ func (t *Table) SharesCores() bool { return t.slowdown >= 2 }
 // Collectors (400 ms) is how long the collectors have, before votes go to the anchors too.
 func (t *Table) Collectors() time.Duration { return t.collectors }
 
+// IsStretched reports whether any wait for a round is longer than the genesis has it, or would be but for a lull. The relays
+// are then many, the rounds slow or the machine crowded, and the bound on a round doesn't hold.
+func (t *Table) IsStretched() bool { return t.isStretched }
+
+// Sampling (200 ms) is how often a relay that shares its cores looks at them during a round.
+func (t *Table) Sampling() time.Duration { return t.parameters.IterationTimeout.Duration() / 3 }
+
+// SlowRound (800 ms) is longer than faulty collectors can make a round last.
+func (t *Table) SlowRound() time.Duration { return 4 * t.Sampling() }
+
+// Jam (10 s) is how long a machine counts as crowded after its cores were busy throughout a slow round.
+func (t *Table) Jam() time.Duration { return 5 * t.LongestGap() }
+
 // BeatGap (200 ms) is the least time between two beats of repairs. Leaves' votes are known that long before they are
 // due at the anchors, so a beat never makes an appeal late.
 func (t *Table) BeatGap() time.Duration { return t.Collectors() / 2 }
@@ -102,6 +115,9 @@ func (t *Table) AskAgain(attempts int) time.Duration {
 
 // Overdue (1.2 s) is how long after a height's opening something must have been lost.
 func (t *Table) Overdue() time.Duration {
+	if t.cores.Lull {
+		return 2 * t.patience
+	}
 	return t.patience + max(t.patience, t.crowded)
 }
 

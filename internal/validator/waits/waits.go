@@ -20,6 +20,8 @@ const (
 	roundWork, collectingWork = 20 * time.Millisecond, 100 * time.Microsecond
 	// Ledger nodes get no extra time up to roomySlowdown, and never more than mostCrowdedTimeouts.
 	roomySlowdown, mostCrowdedTimeouts = 6, 4
+	// jammedSlowdown is the least that gets them all that time.
+	jammedSlowdown = roomySlowdown + 2*mostCrowdedTimeouts
 	// maxDoublings bounds how far emergency blocks stretch the emergency wait.
 	maxDoublings = 4
 )
@@ -32,12 +34,23 @@ type Table struct {
 	longestGap, gap time.Duration
 	// slowdown is how many times longer this validator's work takes than it would with a core to itself.
 	slowdown float64
+	cores    Cores
 	// rounds are the last few times from its Ratify vote to the block's certificate.
 	rounds    [5]time.Duration
 	observed  int
 	doublings int
 
 	timeout, emergency, crowded, patience, collectors time.Duration
+	// isStretched is as IsStretched says.
+	isStretched bool
+}
+
+// Cores is what a relay has just seen of its machine's cores, which is newer than the slowdown.
+type Cores struct {
+	// Lull is set if they have stood idle in the present round. The waits before anything is sent then ignore the slowdown.
+	Lull bool
+	// Jam is set if they were busy throughout a recent slow round. The slowdown is then at least jammedSlowdown.
+	Jam bool
 }
 
 // stretch works out the lengths that the waits are parts of.
@@ -59,13 +72,24 @@ func (t *Table) stretch() {
 	// Faulty collectors can add their whole wait to every round, and that says nothing of the network.
 	// Proposing and validating take up to two rounds' worth of trips.
 	trips := slices.Min(t.rounds[:]) - least*2/3
-	collecting := min(scale(roundWork+collectingWork*time.Duration(t.relays), t.slowdown*3/2), most)
+	collecting := min(scale(roundWork+collectingWork*time.Duration(t.relays), t.slowdownNow()*3/2), most)
 
 	t.timeout = min(max(least, 2*trips), most)
 	t.emergency = scale(t.parameters.EmergencyWait.Duration(), float64(t.timeout)/float64(usual))
-	t.crowded = scale(least, min(max(t.slowdown-roomySlowdown, 0)/2, mostCrowdedTimeouts))
+	t.crowded = scale(least, min(max(t.slowdownNow()-roomySlowdown, 0)/2, mostCrowdedTimeouts))
 	t.patience = max(t.timeout, collecting)
 	t.collectors = max(least, collecting, t.crowded) * 2 / 3
+	t.isStretched = max(t.patience, t.crowded) > usual
+	if t.cores.Lull {
+		t.patience, t.collectors = t.timeout, least*2/3
+	}
+}
+
+func (t *Table) slowdownNow() float64 {
+	if t.cores.Jam {
+		return max(t.slowdown, jammedSlowdown)
+	}
+	return t.slowdown
 }
 
 func scale(length time.Duration, factor float64) time.Duration {
@@ -91,6 +115,14 @@ func (t *Table) SetGap(gap time.Duration) { t.gap = gap }
 func (t *Table) SlowDown(factor float64) {
 	t.slowdown = factor
 	t.stretch()
+}
+
+// SetCores takes what has just been seen of the cores.
+func (t *Table) SetCores(cores Cores) {
+	if cores != t.cores {
+		t.cores = cores
+		t.stretch()
+	}
 }
 
 // ObserveRound takes the time from this validator's Ratify vote to the block's certificate.
