@@ -166,7 +166,7 @@ func (b *budget) countSent(from, to *process, message overlay.Message, at time.D
 		}
 	case *overlay.Roll:
 		spend(message.Votes.Statement, eachNotice)
-	case *overlay.CheckIn, *overlay.Nonces, *overlay.Refusal:
+	case *overlay.CheckIn, *overlay.Nonces, *overlay.Digests, *overlay.Refusal:
 		spend(fmt.Sprint(message), eachNotice)
 	}
 }

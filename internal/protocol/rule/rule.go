@@ -13,6 +13,9 @@ func (r Rule) HoldsIn(version uint32) bool { return version >= uint32(r) }
 // WholeTableValidatesAfterEmergency makes all stake the committee of a block that follows an emergency block.
 const WholeTableValidatesAfterEmergency Rule = 5
 
+// DigestsAreGathered has a few relays pass the digests of nonces on, in a message of their own. Before, each went to every relay.
+const DigestsAreGathered Rule = 5
+
 // Version 5: signatures, refs and rights.
 
 // AliasesHaveNoInitials lets no pattern of accounts fit an alias by its first letters. Before, A* fitted them all.

@@ -24,11 +24,11 @@ func (h hints) FirstTurn(height uint64) (deputy uint8) {
 }
 
 func (h hints) Nonces() []chain.Hash {
-	return h.relay.nonces.For(h.core.Attempt().Height, h.network().Relays())
+	return h.relay.gathering.fill(h.relay.nonces.For(h.core.Attempt().Height, h.network().Relays()))
 }
 
 func (h hints) OmitsNonces(candidate *chain.Block) bool {
-	return h.network().IsRelay(h.self) && h.relay.nonces.IsOmittedBy(candidate)
+	return h.network().IsRelay(h.self) && h.relay.readmission.isOmittedBy(candidate)
 }
 
 func (h hints) HasLinkTo(peer stake.Index) bool {

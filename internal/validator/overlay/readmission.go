@@ -1,6 +1,8 @@
 package overlay
 
 import (
+	"slices"
+
 	"github.com/tidewater-clearing/tidewater/internal/link/forest"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
@@ -10,10 +12,13 @@ import (
 // readmission gets the nonces of returning validators into a block, and proves that to them.
 type readmission struct {
 	*station
-	checkIns *checkIns
-	nonces   *nonces.Book
+	checkIns  *checkIns
+	gathering *gathering
+	nonces    *nonces.Book
 
 	search search
+	// sentTo are the relays that were sent the last digest.
+	sentTo []stake.Index
 }
 
 // A search is for this relay's digests of nonces in the newest block of transfers: see package nonces. That block's
@@ -31,8 +36,10 @@ func (r *readmission) announceNonces() {
 	}
 	// With a slow clock, every height may be over before its opening comes. The digest then goes into the next block.
 	if attempt.Validated || r.clock.Due(attempt.Opening.Add(-r.waits.CheckInLead())) {
-		listed := Nonces(book.List(attempt.Height, own, r.largestFirst))
-		r.send(&listed, r.possibleProposers()...)
+		listed := book.List(attempt.Height, own, r.largestFirst)
+		r.sentTo = r.possibleProposers()
+		r.send(new(Nonces(listed)), r.sentTo...)
+		r.gathering.gather(r.self, listed)
 	}
 }
 
@@ -42,15 +49,31 @@ func (r *readmission) announceObserver() {
 	}
 }
 
-// possibleProposers returns the relays to send a digest of nonces to. When 1,600 leaves return, every relay has a
-// digest, and sending each to all would take a packet for each pair of relays. So a relay's first digest goes only to
-// the likely proposer, if that has checked in. Later digests go to every relay.
+// gatheredAttempts is how many digests in a row a relay entrusts to gatherers.
+const gatheredAttempts = 3
+
+// possibleProposers returns the relays to send a digest of nonces to. Without gatherers, the first goes only to the likely
+// proposer, if that has checked in. The last resort is every relay.
 func (r *readmission) possibleProposers() []stake.Index {
+	network, height := r.network(), r.core.Attempt().Height
+	if gatherers := r.gathering.gatherersOf(height); gatherers != nil && r.nonces.Attempts() <= gatheredAttempts {
+		few := slices.Concat(gatherers, network.FirstProposers(height))
+		for iteration := range network.Parameters.SequentialIterations {
+			few = append(few, network.Proposer(height, iteration))
+		}
+		slices.Sort(few)
+		return slices.Compact(few)
+	}
 	proposer := r.checkIns.likelyProposer()
 	if r.nonces.Attempts() == 1 && r.checkIns.heights[proposer]+1 >= r.core.Attempt().Height && r.state(proposer).Reachable() {
 		return []stake.Index{proposer}
 	}
 	return r.core.Relays()
+}
+
+// isOmittedBy reports whether a candidate leaves out this relay's digest again, though its proposer was sent that.
+func (r *readmission) isOmittedBy(candidate *chain.Block) bool {
+	return r.nonces.IsOmittedBy(candidate) && slices.Contains(r.sentTo, r.network().ProposerOf(candidate))
 }
 
 // proveNonces looks for this relay's digests in a ratified block, and reports whether its own core has news.
@@ -72,7 +95,9 @@ func (r *readmission) proveNonces() (news bool) {
 	r.search.done = true
 	included, found := r.nonces.Take(block)
 	if !found {
-		r.askOthersForReadmission()
+		if !r.network().IsEmergency(block.Iteration) { // That has no proposer to be refused.
+			r.askOthersForReadmission()
+		}
 		return false
 	}
 	proof := &chain.NonceProof{Nonces: included.Nonces, Block: block, Certificate: r.search.ratified}

@@ -99,6 +99,10 @@ func (t *Table) FirstAnswer() time.Duration { return t.patience * 3 / 2 }
 // CheckInLead (200 ms) is how long before the opening a proposer checks in: one trip and some slack.
 func (t *Table) CheckInLead() time.Duration { return t.timeout / 3 }
 
+// Gathering (100 ms, and twice as long after each bundle of a height) is how long a gatherer waits for more digests of nonces.
+// The first bundle comes about when the height opens.
+func (t *Table) Gathering(sent int) time.Duration { return t.CheckInLead() / 2 << min(sent, 4) }
+
 // Claim (240 ms) is how long after checking in a deputy may propose: a round trip, and the time to write to every relay.
 func (t *Table) Claim() time.Duration { return t.timeout * 2 / 5 }
 

@@ -2,7 +2,7 @@
 // again (see consensus/admission.go).
 //
 // A leaf gives its nonce to its uplinks. Once in each block interval, a relay lists the nonces that are waiting, its
-// own among them, and sends the list's digest to the other relays. Proposers put the digests into their blocks. So
+// own among them, and sends the list's digest to those who may propose. Proposers put the digests into their blocks. So
 // 1,600 validators that return together add one hash for each relay to a block, and no backlog of transfers can hold
 // them up.
 //
