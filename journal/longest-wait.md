@@ -4,6 +4,8 @@
 [The protocol](../docs/specification/protocol.md#the-longest-wait) now has it. It comes to 9.8 s and the turns of two tickets, and takes in wasted tickets, faulty forwarders and relays that are a round apart.
 **It still doesn't cover every attacker,** and the protocol lists what it leaves out. Every figure here is simulated or worked out. None is from real machines.
 
+The sum still holds with up to 256 relays on machines with room. [Stand-ins](stand-ins.md#the-longest-wait) works it out for the rest.
+
 ## What was false
 
 | We had said | In fact | Now |

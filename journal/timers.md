@@ -152,6 +152,8 @@ Nor does the sum count the time for which a client gathers an envelope, or hold 
 
 ### Flat stake tables
 
+*[Stand-ins](stand-ins.md) has replaced this rule, and works out the longest wait for such tables.*
+
 With 2,000 equal stakes there would be 667 anchors, and one appeal would keep every machine busy for seconds. So if a table has over 128 anchors, which takes more than 256 relays, 16 *stand-ins* do the anchors' work at first.
 The stand-ins are the first relays of an `order` by duty (section 4), whose seed is `H("tidewater/stand-ins", the hash of the last closing block)`. Their number doubles each time that a relay repeats its votes in a stall (section 5), and once it reaches the anchors' number, the anchors take over.
 
