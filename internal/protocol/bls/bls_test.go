@@ -336,6 +336,46 @@ func claimsByThree(t testing.TB) (*Keys, []Claim) {
 	return keys, claims
 }
 
+// claimsByOne are of two messages, as a ticket and a proposal are.
+func claimsByOne(t testing.TB) (*Keys, []Claim) {
+	secrets, keys, _ := signedByThree(t)
+	claims := []Claim{{Signers: everyone[:1], Message: []byte("ticket")}, {Signers: everyone[:1], Message: []byte("proposal")}}
+	for i, claim := range claims {
+		claims[i].Sum, _ = keys.Add([]Signature{secrets[0].Sign(claim.Message)})
+	}
+	return keys, claims
+}
+
+func TestOneSignersSignaturesThatAreCheckedTogetherMustEachBeRight(t *testing.T) {
+	keys, claims := claimsByOne(t)
+	_, others := claimsByThree(t)
+	if !keys.VerifySums(claims) || !keys.VerifySums(slices.Concat(claims, others, claims)) {
+		t.Error("true claims fail")
+	}
+	for _, sums := range [][2]int{{1, 0}, {0, 0}, {1, 1}} {
+		spoilt := slices.Clone(claims)
+		if spoilt[0].Sum, spoilt[1].Sum = claims[sums[0]].Sum, claims[sums[1]].Sum; keys.VerifySums(spoilt) {
+			t.Errorf("they pass with the signatures %v", sums)
+		}
+	}
+}
+
+func BenchmarkTicketAndProposal(b *testing.B) {
+	keys, claims := claimsByOne(b)
+	b.Run("apart", func(b *testing.B) {
+		for b.Loop() {
+			for _, claim := range claims {
+				keys.VerifySum(claim.Signers, claim.Message, claim.Sum)
+			}
+		}
+	})
+	b.Run("together", func(b *testing.B) {
+		for b.Loop() {
+			keys.VerifySums(claims)
+		}
+	})
+}
+
 func TestSumsThatAreCheckedTogetherMustEachBeRight(t *testing.T) {
 	keys, claims := claimsByThree(t)
 	if !keys.VerifySums(claims) || !keys.VerifySums(claims[:1]) || keys.VerifySums(nil) {

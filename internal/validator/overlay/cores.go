@@ -59,7 +59,7 @@ func (w *coreWatch) watch() {
 			w.jamUntil = w.clock.Now.Add(w.waits.Jam())
 		}
 	}
-	w.waits.SetCores(waits.Cores{Lull: w.isLull, Jam: w.clock.Now.Before(w.jamUntil)})
+	w.waits.SetCores(waits.Cores{Lull: w.isLull, Jam: !w.clock.Due(w.jamUntil)})
 }
 
 func (w *coreWatch) sample() {

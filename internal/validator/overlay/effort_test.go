@@ -162,3 +162,28 @@ func TestForgedAccusationsCostOneCheckAndABan(t *testing.T) {
 		t.Errorf("%d checks, the offences %v and the evidence %v", checks, effects.Offences, effects.Evidence)
 	}
 }
+
+func TestATicketCostsNoPairingOfItsOwnAndYetIsChecked(t *testing.T) {
+	c := newUsualCluster(t)
+	block := c.ticketedBlock(relayD, 0)
+	block.Validation, block.Check = nil, nil
+	validated, proposal := *block, c.Vote(block.Statement(chain.Propose), relayD).Signature
+	c.validate(&validated)
+	core, checks := c.validators[relayA].router.core, 0
+	core.Network().Keys = countingKeys{core.Network().Keys, &checks}
+	if _, err := core.AddCandidate(relayD, consensus.Candidate{Block: block, Signature: block.Ticket.Signature}); err == nil {
+		t.Error("the ticket has passed for the proposal")
+	}
+	if news, err := core.AddCandidate(relayD, consensus.Candidate{Block: block, Signature: proposal}); !news || checks != 2 {
+		t.Errorf("two candidates took %d checks (%v)", checks, err)
+	}
+	forged := validated
+	forged.Ticket = &chain.Ticket{Proposer: relayC, Signature: block.Ticket.Signature} // Their stakes are equal, so it wins the same iteration.
+	if _, err := core.AddBlock(relayD, &forged); err == nil {
+		t.Error("another ticket has passed for the candidate's")
+	}
+	checks = 0
+	if news, err := core.AddBlock(relayD, &validated); !news || checks != 1 {
+		t.Errorf("the block took %d checks (%v)", checks, err)
+	}
+}
