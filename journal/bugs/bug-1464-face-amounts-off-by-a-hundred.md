@@ -12,6 +12,8 @@
 
 **Open.** A gateway still takes a bond with no declared unit to be in whole face amounts. To reject a `FaceAmt` for every bond without terms would stop today's gateways on each bond that was opened or issued in whole units, which is the documented default. So on a network that is founded already, a bond that was meant in hundredths still needs its issuer's `register`, or the flag until then. `TestAFaceAmountIsNotGuessedForABondWhoseUnitNobodyHasDeclared` is expected to fail.
 
+A narrower refusal was built, and taken out again. It rejected a `FaceAmt` only on a network that was founded before version 5, for a bond with no terms and no `--face-decimals`. That ends the wrong answer, and the tests of the recorded networks passed with it. But such a bond is the usual one there, and whole units are its documented meaning. So after an upgrade nearly every running gateway would reject each instruction until it was given a flag for each bond. To spare the gateways that have run before would spare just those that are wrong already. The register is the same for a bond that was meant in hundredths and one that was not, so there is no third way.
+
 **Cost.** One read of the register. With no network it delays a draft by 5 s. Release 0.3 can't read an opening state that has units.
 
 **Test.** `TestEveryFlagForAQuantitySaysThatItIsInTheBondsUnits`, `TestAPayoutsRateIsShownByFaceAmount` and `TestAnOpeningBondHasItsUnitInTheRegisterFromTheStart`.

@@ -12,4 +12,6 @@
 
 **What remains.** A desk that meets the rogue node takes the restart, stops, and calls later receipts given up until it replaces `handovers.json`. A halted leaf takes it too. The cure is for the ledger to take the key out of the table. That needs an amendment which no key signs, and which leaves can't check, so it was not built. `set-operators` closes the gap by hand.
 
+Even that would leave a desk which has yet to learn of the amendment. A smaller step is for the verifiers to call a receipt given up only once the desk has confirmed the restart, and to say that they can't tell until then. The desk would still stop. It was not built, since it changes the status that release 0.3's `verify` gives after every true restart.
+
 `TestAValidatorThatHasNotHaltedKeepsItsFinalBlocksWhateverAPeerShowsIt`, `TestNoRelayTakesARestartThatRestsOnASuspendedOperator`, `TestASuspendedOperatorSignsNoRestartAndNoRelayInstallsOneThatItHasSigned`. `TestNoDeskTakesARestartThatRestsOnASuspendedOperator` is expected to fail.

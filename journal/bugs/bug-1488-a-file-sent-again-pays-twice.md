@@ -14,6 +14,8 @@ The report names what no line can do: a part that had settled before its trade w
 
 **Open.** A desk that keeps no receipts, as behind `serve`, still pays twice if it sends everything again. The refusal is then on no chain and in no record that we can read, so the old line looks like a payment that was lost. The manual has such a desk void those refs from its own books. A fix would have `serve` keep its refusals on disk, which we have not tried. `TestADeskThatKeepsNoReceiptsPaysNothingTwiceIfItSendsAllAgain` is expected to fail.
 
+That would mend only `serve`, and only while it keeps its disk. For a desk with no record at all there is no fix: its two lines, and the kept chain, are the same as if both had settled and been lost, and then both must be paid.
+
 Bugs 1581 to 1585 were in the first renewal.
 
 **Cost.** On a network that has been restarted, `submit` reads its `--receipts` once before it sends.

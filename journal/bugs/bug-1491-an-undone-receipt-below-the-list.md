@@ -10,4 +10,6 @@
 
 **The cost.** After such a restart, which one from an old backup often is, old receipts must be fetched again. Release 0.3 left no mark, so its restart counts as untraced only if it lists its default of 2,000 blocks. One of its restarts with a shorter list, and a fork that release 0.2 resolved without a restart, have nothing signed by which a verifier could tell.
 
+**Why no verifier can mend the rest.** `verify` has the genesis file, the handovers and the receipt. After a fork that release 0.2 resolved, those are byte for byte what they would be had the receipt's chain been kept. A short list of release 0.3 is likewise the same whether it was traced or not. There the verifier could call every older receipt unproven. That [was built](../judging-a-restart.md), and took their worth from all the sound receipts before each traced restart, which release 0.3 had verified. Only a node can tell the two apart, and `status` asks one.
+
 `TestADraftSaysWhetherItHasTracedTheLostChain`, and `TestSharedRestarts`, whose cases the TypeScript client runs too. `TestAnUndoneReceiptBelowAShortListOfRelease03DoesNotVerify` is expected to fail.

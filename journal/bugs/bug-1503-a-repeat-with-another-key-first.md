@@ -14,6 +14,8 @@ An operator that cosigns a draft uses a ref of its own choice, so nothing is fou
 
 **What is left.** That search gives up at pruned blocks, or after some hundreds of thousands of outcomes, and the operation then goes ahead. To fail instead would have an urgent suspension wait for an archive. A cosigner can avoid it by giving the operation's ref as its own. A machine that is offline checks nothing.
 
+To fail was built, and taken out again. The expected failure then passed, and so did the other tests of operators and of pruning. But an operation must be given a ref, so with no archive the operators could then reinstate or suspend nobody, and an offline machine still checked nothing. The cure is for the ledger to keep a hash of each settled operation's ref and terms, without its sender, and to refuse a second. That is a new table in checkpoints and a new outcome, and it has not been built.
+
 To sort the keys would not do: a repeat by other operators, or of a command from release 0.3, would still be new.
 
 **Cost.** A lookup and a search for each key, and for an amendment a block for each further key. Operators who sign on one machine can no longer each number their refs from `G-1`, unless they give `--cosigner-ref`.

@@ -10,4 +10,6 @@
 
 **What was tried.** The tally of bug 1577 goes back with the snapshot. What is left is to distrust the log at every start, so that every restart of the network holds all locks for the owner's word. That was not built. The manual has the step to take after such a restore.
 
+**Why no fix is possible by messages.** Take two pasts. In one the agent was stopped at the moment of the snapshot, with a message staged. In the other it went on, sent the message, and was restored before any answer came. Its disk, its folders and the ledger are the same in both, and it can't ask the payment system. In the first it must pay, and in the second it must not. So either it asks its owner after every stop, or it can be wrong after a snapshot. The payment system can tell, since the second order has the first one's message id and UETR.
+
 **Test.** `TestALogFromASnapshotOfItsVolumePaysNothingTwice`, which is expected to fail.
