@@ -96,7 +96,7 @@ var mutants = []mutant{
 		`height >= term.Before ||`, ``, []string{epoch, receipt}},
 	{"a retired table signs for later times", chain + "/electorate.go",
 		`|| time > term.Until`, ``, []string{receipt}},
-	{"a handover's new keys need no proof of possession", epoch + "/history.go",
+	{"a handover's new keys need no proof of possession", epoch + "/change.go",
 		`(*Draft).prove`, `(*Draft).Redo`, []string{receipt}},
 	{"an amendment can be made twice", epoch + "/amendment.go",
 		`serial <= last`, `serial < last`, []string{epoch}},
