@@ -44,7 +44,8 @@ func (x *execution) setBudget(parent *registry) {
 	x.Agenda.Pace = parent.paceAt(x.block.Time)
 	limit, isHurried := x.Limits.Budget, x.block.Hurried || len(x.block.Bodies) > 0
 	if rule.TransfersGoFirst.HoldsIn(x.Protocol) && x.yields(parent, isHurried) {
-		isHurried = true
+		x.Budget = state.BudgetOf(1, true)
+		return
 	}
 	if !isHurried || x.Protocol < 4 {
 		limit = x.Agenda.Pace.Of(limit)
@@ -58,19 +59,23 @@ func (x *execution) setBudget(parent *registry) {
 	x.Budget = state.BudgetOf(limit, isHurried)
 }
 
-// yields moves the clock's Yielding on, and reports whether this is a closing block that leaves its time to a backlog of transfers.
-// It does so only for a night. Less work is better done at once, since transfers cost more while the clock is behind.
-func (x *execution) yields(parent *registry, isHurried bool) (yields bool) {
+// yields moves the clock's Yielding on, and reports whether the block leaves its time to a backlog of transfers. It does so only
+// for a night. Less work is better done at once, since transfers cost more while the clock is behind.
+func (x *execution) yields(parent *registry, isHurried bool) bool {
 	y := &x.Agenda.Yielding
 	if !parent.isBehind() {
 		*y = state.Yielding{}
 	}
 	if isHurried {
 		*y = y.AfterTransfers(x.Time-parent.Time, parent.interval(), len(x.block.Bodies) > x.Limits.Window)
-		return false
 	}
-	yields = y.IsWanted() && x.ledger.queues.HasDue(x.Time, x.Limits.Window)
-	*y = y.AfterClosing(yields)
+	if isHurried && x.Time == parent.Time && len(x.block.Bodies) == 0 {
+		return false // It may close an emergency block. Those pairs aren't counted, so they must not stop the clock.
+	}
+	yields := y.IsWanted() && x.ledger.queues.HasDue(x.Time, x.Limits.Window)
+	if !isHurried {
+		*y = y.AfterClosing(yields)
+	}
 	return yields
 }
 

@@ -25,7 +25,7 @@ func newLongNight(t *testing.T) *longNight {
 	return &longNight{script: s}
 }
 
-// yields plays a pair of blocks, and reports whether the second had a sixteenth of a budget. Before each block the ledger is restored
+// yields plays a pair of blocks, and reports whether the second had only one step. Before each block the ledger is restored
 // from its checkpoint, or another is undone.
 func (n *longNight) yields(gap int64, transfers int) bool {
 	n.pairs++
@@ -38,7 +38,7 @@ func (n *longNight) yields(gap int64, transfers int) bool {
 	n.play.upset(n.pairs%3 == 0)
 	defer n.play.apply(Block{Time: block.Time})
 	defer n.play.Undo()
-	return n.play.begin(Block{Time: block.Time}).Budget.Left() == n.play.Limits.Budget/16
+	return n.play.begin(Block{Time: block.Time}).Budget.Left() == 1
 }
 
 func TestTheClockYieldsToABacklogOfTransfers(t *testing.T) {
@@ -77,6 +77,21 @@ func TestTheClockYieldsThoughAStallIsSplitBetweenTwoGaps(t *testing.T) {
 	n := newLongNight(t)
 	if got := [...]bool{n.yields(2000, 9), n.yields(9366, 1), n.yields(182, 9)}; got != [...]bool{false, true, true} {
 		t.Errorf("the clock has yielded in %v", got)
+	}
+}
+
+func TestEmergencyBlocksAfterAStallDoNotStopTheClock(t *testing.T) {
+	n := newLongNight(t)
+	for pairs := 0; n.play.tip().register.Len() == 4000; pairs++ {
+		if pairs == 1000 {
+			t.Fatal("the night has not begun to settle")
+		}
+		n.play.apply(Block{Time: n.play.now + 7000, Hurried: true})
+		if left := n.play.begin(Block{Time: n.play.now, Hurried: true}).Budget.Left(); left != n.play.Limits.Budget/16 {
+			t.Fatalf("a closing block has a budget of %d", left)
+		}
+		n.play.Undo()
+		n.play.apply(Block{Time: n.play.now, Hurried: true})
 	}
 }
 

@@ -2,9 +2,9 @@ package state
 
 // After an outage, desks have hundreds of thousands of transfers waiting, and a night may have fallen due meanwhile. The transfers
 // were promised within seconds, and the night's trades end the same whenever the clock comes to them. So the transfers go first:
-// the closing block gets as small a budget as a block that desks wait for. journal/transfers-first.md has the measurements.
+// in their pairs of blocks the clock takes only one step. journal/transfers-first.md has the measurements.
 
-// Yielding says which closing blocks do that. Like a Pace, it goes only by the chain, and begins afresh once the clock has caught up.
+// Yielding says which pairs do that. Like a Pace, it goes only by the chain, and begins afresh once the clock has caught up.
 type Yielding struct {
 	// wanted is how many more closing blocks the transfers so far have asked for.
 	wanted int
@@ -35,7 +35,7 @@ func (y Yielding) AfterTransfers(gap, interval int64, isLarge bool) Yielding {
 	return y
 }
 
-// IsWanted reports whether the next closing block should yield, if the clock has a night before it.
+// IsWanted reports whether the pair in hand should yield, if the clock has a night before it.
 func (y Yielding) IsWanted() bool { return y.wanted > 0 && y.debt <= (mostYields-1)*yieldCost }
 
 // AfterClosing takes a closing block, and whether it has yielded.
