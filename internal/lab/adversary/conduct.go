@@ -171,6 +171,8 @@ func voteForEverything(a *Attack) {
 func (a *Attack) liar() func(*Agent) overlay.Message {
 	heard := a.gatherRumours()
 	var overheard []overlay.Message
+	// Up to honestThrough they may have voted before the attack began.
+	voted, honestThrough := consistentVotes{}, uint64(0)
 	a.onPackets(func(_ *Agent, _ stake.Index, arrived packet) {
 		if arrived.message != nil {
 			overheard = append(overheard[max(0, len(overheard)-maxOverheard):], arrived.message)
@@ -178,6 +180,9 @@ func (a *Attack) liar() func(*Agent) overlay.Message {
 	})
 	return func(agent *Agent) overlay.Message {
 		tip := cmp.Or(a.tip, new(chain.Certificate))
+		if honestThrough == 0 && a.tip != nil {
+			honestThrough = tip.Height + 2
+		}
 		height, iteration := tip.Height+a.random.Uint64N(3), pick(a.random, 0, 1, a.random.Uint32N(2*chain.WaveLength))
 		switch way := a.random.IntN(6); {
 		case heard.change != nil && a.chance(0.3):
@@ -186,9 +191,13 @@ func (a *Attack) liar() func(*Agent) overlay.Message {
 			return roll(a.addUp(chain.RequestFor(tip.Electorate, height, a.network().EmergencyIteration(0)), nil))
 		case way == 1:
 			kind := pick(a.random, chain.Ratify, chain.Attest, chain.Seal)
-			return agent.vote(chain.Statement{Kind: kind, Electorate: tip.Electorate, Height: height, Iteration: iteration})
+			if madeUp := (chain.Statement{Kind: kind, Electorate: tip.Electorate, Height: height, Iteration: iteration}); height > honestThrough && voted.admit(agent.self, madeUp) {
+				return agent.vote(madeUp)
+			}
 		case way == 2 && len(overheard) > 0:
-			return pick(a.random, overheard...)
+			if message := pick(a.random, overheard...); voted.admitOwn(agent.self, message) {
+				return message
+			}
 		}
 		return a.falseHint(forest.Place{Height: height, Iteration: iteration}, a.random.Uint32N(tip.Electorate.Epoch()+2))
 	}

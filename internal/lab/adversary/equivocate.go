@@ -22,6 +22,8 @@ type equivocator struct {
 	// backed is the blocks that it has voted for.
 	backed map[chain.Hash]bool
 	ambush ambush
+	// shown are the accomplices' votes that its engine has had.
+	shown consistentVotes
 }
 
 // Equivocate tries to fork the chain. It splits the honest validators into two camps: the sides of the
@@ -31,7 +33,7 @@ type equivocator struct {
 func Equivocate(a *Attack) {
 	parts := map[*Agent]*equivocator{}
 	for _, agent := range a.agents {
-		parts[agent] = &equivocator{Agent: agent, attack: a, backed: map[chain.Hash]bool{}}
+		parts[agent] = &equivocator{Agent: agent, attack: a, backed: map[chain.Hash]bool{}, shown: consistentVotes{}}
 		a.every(repeatInterval, parts[agent].tendAmbush)
 	}
 	a.filters = append(a.filters, func(agent *Agent, to stake.Index, sent packet) []byte {
@@ -44,8 +46,8 @@ func Equivocate(a *Attack) {
 		}
 		return sent.payload
 	})
-	a.listeners = append(a.listeners, func(agent *Agent, _ stake.Index, arrived packet) bool {
-		return parts[agent].overhear(arrived.message)
+	a.listeners = append(a.listeners, func(agent *Agent, from stake.Index, arrived packet) bool {
+		return parts[agent].overhear(arrived.message) && !parts[agent].betrays(from, arrived.message)
 	})
 }
 
@@ -137,6 +139,11 @@ func (e *equivocator) overhear(message overlay.Message) (keep bool) {
 	return true
 }
 
+// betrays reports whether a message would make the engine shed an accomplice.
+func (e *equivocator) betrays(from stake.Index, message overlay.Message) bool {
+	return e.attack.Accomplices.Has(from) && !e.shown.admitOwn(from, message)
+}
+
 // hear backs a block the first time that it turns up, and matches one of the equivocator's own with a twin.
 func (e *equivocator) hear(message overlay.Message) {
 	about, found := blockIn(message)
@@ -173,7 +180,7 @@ func (e *equivocator) certify(message overlay.Message) {
 }
 
 // back signs every kind of vote for a block at once. Half of the relays also get a vote for a block that doesn't
-// exist.
+// exist. They would shed its signer, so in an ambush that vote waits until the fork has been made.
 func (e *equivocator) back(about chain.Statement) {
 	if len(e.backed) >= maxBacked {
 		clear(e.backed)
@@ -191,7 +198,13 @@ func (e *equivocator) back(about chain.Statement) {
 	}
 	phantom := about.As(chain.Ratify)
 	phantom.Block[1]++
-	e.show(e.vote(phantom), everyOther(relays)...)
+	if vote := e.vote(phantom); e.ambush.stage != holding {
+		e.show(vote, everyOther(relays)...)
+	} else {
+		for _, relay := range everyOther(relays) {
+			e.ambush.held = keep(e.ambush.held, letter{relay, string(vote.Append(nil))})
+		}
+	}
 	e.played("signed conflicting votes")
 }
 

@@ -149,7 +149,7 @@ func PoseAsStrangers(a *Attack) {
 }
 
 // Pester has each of the attackers' relays ask the same few victims, a hundred times a second, for all that has
-// happened. That earns no ban.
+// happened. That earns a ban only once it has lasted.
 func Pester(a *Attack) {
 	a.repeatTo(a.victimGroups()[0], a.relays, 10*time.Millisecond, greeting(chain.Nonce{}))
 }

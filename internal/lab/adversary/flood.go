@@ -19,6 +19,8 @@ const (
 	floodTick = 100 * time.Millisecond
 	// maxBurst bounds the messages in each tick from one flooder, and maxJointBurst those from all together.
 	maxBurst, maxJointBurst = 100, 1000
+	// farIteration is above any real one, so that a made-up attestation contradicts no other vote, which would end the flood.
+	farIteration = 1 << 20
 )
 
 // flood sends one relay at a time many messages, of kinds that an honest peer might have sent once.
@@ -49,7 +51,7 @@ func flood(a *Attack) {
 
 func (a *Agent) floodConsensus(victim stake.Index, count int, signature bls.Signature) {
 	for range count / 4 {
-		madeUp := chain.Statement{Kind: chain.Ratify, Electorate: a.tip.Electorate, Height: a.tip.Height + 1, Iteration: a.random.Uint32N(16)}
+		madeUp := chain.Statement{Kind: chain.Attest, Electorate: a.tip.Electorate, Height: a.tip.Height + 1, Iteration: farIteration + a.random.Uint32N(16)}
 		binary.BigEndian.PutUint64(madeUp.Block[:], a.random.Uint64())
 		a.tell(a.votes(madeUp, overlay.Ballot{Signer: a.self, Signature: signature}), victim)
 		a.tell(certified(a.tip), victim)

@@ -17,8 +17,12 @@ import (
 // Update implements engine.Transport.
 func (p *process) Update(directory peer.Directory) {
 	replaced := !directory.Key.Equal(p.directory.Key)
+	earlier := p.directory
 	p.directory = directory
 	for _, l := range p.used {
+		if directory.HasNewKey(l.peer, earlier) {
+			p.relent(l, (*peer.Ban).Shorten)
+		}
 		if l.remote == nil {
 			continue
 		}

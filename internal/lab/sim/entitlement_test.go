@@ -37,11 +37,23 @@ func (w *world) relaysOf(leaf *machine) (relays stake.Set) {
 	return relays
 }
 
+// hideMadeUpVotes keeps equivocators from being shed, so that a guest keeps its place.
+func hideMadeUpVotes(w *world) {
+	screen := w.screen
+	w.screen = func(from, to *process, arrived message) bool {
+		decoded, _ := overlay.Decode(arrived.payload)
+		votes, areVotes := decoded.(*overlay.Votes)
+		isMadeUp := areVotes && from.faulty && votes.Statement.Kind == chain.Ratify && w.judge.blocks[votes.Statement.Block] == nil
+		return !isMadeUp && screen(from, to, arrived)
+	}
+}
+
 func TestARelayServesOnlyAFewOfTheLeavesThatVoteEverywhere(t *testing.T) {
 	const leaves, guests = 24, 4
 	w := unstarted(t, withRelays(manyRelays), amongManyRelays(slices.Repeat([]uint64{300}, leaves)...)...)
 	w.expectLiars()
 	holdToBudget(w)
+	hideMadeUpVotes(w)
 	watch := w.spy()
 	w.warmUp()
 	came, served := make([]stake.Set, manyRelays), make([]stake.Set, manyRelays)

@@ -34,7 +34,7 @@ func (p *process) nod(l *link) {
 		if l.remote != nil {
 			p.bill.Count[costs.PacketsSent]++
 			p.world.census.add(p.machine, l.remote.machine, "nod", 1)
-			p.transmit(l, &l.queues[0], 0, nil)
+			p.transmit(l, &l.queues[0], packet{})
 		}
 	})
 }

@@ -122,7 +122,12 @@ func tryEveryAttack(t *testing.T, study Study, seeds int, tricks map[string]stri
 			if trick := tricks[strategy]; trick != "" && !slices.ContainsFunc(results, func(m Measurement) bool { return m.Tricks[trick] > 0 }) {
 				t.Errorf("no attacker %s", trick)
 			}
-			if forges := strings.Contains(strategy, "forge") || strategy == "lie-and-flood"; !forges && results[0].Bans > 0 {
+			if strategy == "equivocate" && results[0].Bans == 0 {
+				t.Error("no equivocator was shed")
+			}
+			// The last two stay beyond their quotas, which earns a ban after half a minute.
+			earnsBans := strings.Contains(strategy, "forge") || slices.Contains([]string{"lie-and-flood", "equivocate", "pester-relays", "crowd-tallies"}, strategy)
+			if !earnsBans && results[0].Bans > 0 {
 				t.Errorf("attackers were banned %d times, so they have sent what no longer passes for honest", results[0].Bans)
 			}
 		})

@@ -86,7 +86,9 @@ type watchedKeys struct {
 
 func (k watchedKeys) Add(signatures []bls.Signature) (bls.Sum, bool) {
 	sum, ok := k.Keys.Add(signatures)
-	k.world.current.votes.added(signatures, sum[:])
+	if ok { // Otherwise the sum is zeros, which mark nothing and are in most messages.
+		k.world.current.votes.added(signatures, sum[:])
+	}
 	return sum, ok
 }
 

@@ -22,6 +22,8 @@ const (
 type path struct {
 	// queueing is how much longer round trips take than the shortest did.
 	queueing time.Duration
+	// isSending says that some packets have yet to be acknowledged, or the kernel's probes to be answered.
+	isSending bool
 	// losing says that the connection is sending lost packets again.
 	losing bool
 	// probing says that it can't send at all, and that the kernel's probes go unanswered.

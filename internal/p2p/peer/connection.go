@@ -24,6 +24,7 @@ type connection struct {
 	origin  origin
 	opened  time.Time
 	nods    bool // see nodsMark
+	asks    bool // see asksMark
 	retired bool // guarded by the link's mutex
 	active  atomic.Bool
 	signal  chan struct{}
@@ -37,11 +38,14 @@ type connection struct {
 	saidGoodbye bool
 	// expectsMore is what the kernel was last told: see beforeWrite.
 	expectsMore bool
+	// unanswered are the writes since the pulse's arrivals reached answeredAt.
+	unanswered Unanswered
+	answeredAt uint64
 }
 
 func newConnection(l *link, s *stream, from origin) *connection {
 	s.socket.linked, s.socket.opening = true, nil
-	c := &connection{link: l, stream: s, origin: from, opened: time.Now(), nods: s.peerNods(), signal: make(chan struct{}, 1)}
+	c := &connection{link: l, stream: s, origin: from, opened: time.Now(), nods: s.peerHas(nodsMark), asks: s.peerHas(asksMark), signal: make(chan struct{}, 1)}
 	c.ended, c.close = context.WithCancel(l.transport.lifetime)
 	context.AfterFunc(c.ended, s.close)
 	return c
@@ -116,7 +120,7 @@ func (c *connection) awaitTurn() bool {
 
 func (c *connection) deliver(f frame) {
 	t, cost := c.link.transport, f.size
-	if c.stream.socket.pulse.noteFrame(f.channel); f.channel == nod {
+	if c.stream.socket.pulse.noteFrame(f.channel == question || f.channel != nod && !c.asks); f.channel >= channelCount {
 		cost += messageCost
 	} else {
 		c.active.Store(true)
@@ -171,7 +175,7 @@ func (c *connection) offer() {
 	frames, wait, _ := c.gather(buffer[:0])
 	if c.beforeWrite(frames); len(frames) > 0 {
 		c.active.Store(true)
-		if c.stream.offer(frames) != nil {
+		if c.stream.offer(c.withQuestion(frames)) != nil {
 			c.close()
 		}
 	}
@@ -194,7 +198,7 @@ func (c *connection) flush() (wait time.Duration, finished bool, err error) {
 		frames, wait, finished := c.gather(buffer[:0])
 		if c.beforeWrite(frames); len(frames) > 0 {
 			c.active.Store(true)
-			err = c.stream.write(frames)
+			err = c.stream.write(c.withQuestion(frames))
 		} else if !finished && c.stream.socket.pulse.nodDue.Load() {
 			frames, _ = appendFrame(frames, nod, nil)
 			err = c.stream.write(frames)

@@ -128,7 +128,7 @@ func TestACallerOfAnotherVersionIsRefusedByName(t *testing.T) {
 // An attacker that is restarted honest just after a ban counts as connected 10 s later, and a quorum may need it.
 func TestABanAndTheNextDialEndWithinTenSeconds(t *testing.T) {
 	l, bannedAt := unplugged(t).link, time.Now()
-	l.ban(bannedAt.Add(health.BanTime))
+	l.ban(bannedAt, health.BanTime)
 	if back := l.nextDial.Sub(bannedAt) + maxBackoff + dialTimeout; back > 10*time.Second || !l.nextDial.After(bannedAt) {
 		t.Errorf("it may take %v to be back", back)
 	}
@@ -239,7 +239,7 @@ func TestDialsInVainAreBoundedHoweverManyPeersAreAway(t *testing.T) {
 		for peer := range stake.Index(away) {
 			l := transport.link(1 + peer)
 			l.backoff = maxBackoff
-			l.keep(true, 0)
+			l.keep(true, 0, 0)
 		}
 		time.Sleep(seconds*time.Second - 1)
 		transport.stop()

@@ -65,10 +65,10 @@ func (c *Config) newDirectory(given Directory) *directory {
 
 // certify wraps a key in a self-signed certificate, which TLS requires. The handshake proves possession of the key, so
 // no issuer, name or date matters. We use five fields for other things. The serial number is the newest protocol version
-// that the validator supports, the name is the port at which it listens, the unit is nodsMark, the organisation is its build, and the subject's own serial
+// that the validator supports, the name is the port at which it listens, the units are nodsMark and asksMark, the organisation is its build, and the subject's own serial
 // number is ForksResolvedTo.
 func (c *Config) certify(key ed25519.PrivateKey, port string) tls.Certificate {
-	subject := pkix.Name{CommonName: port, OrganizationalUnit: []string{nodsMark}, SerialNumber: strconv.FormatUint(c.ForksResolvedTo, 10)}
+	subject := pkix.Name{CommonName: port, OrganizationalUnit: []string{nodsMark, asksMark}, SerialNumber: strconv.FormatUint(c.ForksResolvedTo, 10)}
 	if c.build != "" {
 		subject.Organization = []string{c.build}
 	}
@@ -94,8 +94,11 @@ func (d *directory) allows(index stake.Index, key genesis.Key) bool {
 // Update replaces the directory. A connection is closed if the peer showed a key that is no longer its own.
 // If this validator's key is new, every connection is made afresh, and nothing that is queued is lost.
 func (t *Transport) Update(given Directory) {
-	t.directory.Store(t.config.newDirectory(given))
+	earlier := t.directory.Swap(t.config.newDirectory(given))
 	for _, l := range t.allLinks() {
+		if given.HasNewKey(l.peer, earlier.Directory) {
+			l.relent((*Ban).Shorten)
+		}
 		l.review()
 	}
 }

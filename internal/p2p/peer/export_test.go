@@ -12,7 +12,10 @@ func (t *Transport) Crowd() { t.unfinished.Add(maxUnfinished) }
 // AllowAnyNumberOfCalls lets a test make in a second the calls that would take a peer minutes.
 func (t *Transport) AllowAnyNumberOfCalls(peer stake.Index) { t.link(peer).calls.SetLimit(rate.Inf) }
 
-const SilenceTime = silenceTime
+const SilenceTime, SecondCall = silenceTime, secondCall
 
 // NewPass is newPass.
 var NewPass = newPass
+
+// Age makes a transport that has yet to call anyone one that has been running for long.
+func (t *Transport) Age() { t.madeAt = t.madeAt.Add(-StartTime) }

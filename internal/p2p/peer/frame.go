@@ -20,6 +20,8 @@ const (
 	goodbye Channel = 0xff
 	// nod, in place of a channel, is an empty frame that only shows the connection to work: see silence.go.
 	nod Channel = 0xfe
+	// question is an empty frame that asks for a nod.
+	question Channel = 0xfd
 	// maxTrustedLength is the most memory that is allocated for a message before its bytes arrive, whatever length its
 	// header claims.
 	maxTrustedLength = 1 << 20
@@ -60,8 +62,8 @@ func (r *frameReader) next() (frame, error) {
 	if err != nil {
 		return frame{}, err
 	}
-	if channel == nod {
-		return frame{channel: nod, size: frameHeaderSize}, nil
+	if channel >= channelCount {
+		return frame{channel: channel, size: frameHeaderSize}, nil
 	}
 	size := min(remaining, maxFrameBody)
 	payload := r.begun[channel]
@@ -90,7 +92,7 @@ func (r *frameReader) readHeader() (channel Channel, remaining int, err error) {
 	switch {
 	case channel == goodbye:
 		err = errGoodbye
-	case channel == nod && remaining == 0:
+	case (channel == nod || channel == question) && remaining == 0:
 	case channel >= channelCount:
 		err = fmt.Errorf("%w: no channel %d", errBadFrame, channel)
 	case remaining > channel.MaxPayload():

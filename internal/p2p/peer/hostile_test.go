@@ -188,7 +188,7 @@ func TestABannedPeerThatShowsItsPassGetsNoHandshake(t *testing.T) {
 	must.Get(tls.Dial("tcp", r.victim(), config)).Close()
 	for range 3 { // A ban may end while this test is starved.
 		r.Transports[0].Ban(1, "test")
-		socket, err := tls.Dial("tcp", r.victim(), config)
+		socket, err := tls.DialWithDialer(&net.Dialer{Timeout: time.Second}, "tcp", r.victim(), config)
 		if err != nil {
 			return
 		}

@@ -8,6 +8,7 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/p2p/gate"
@@ -70,12 +71,12 @@ func newTLS(certificate tls.Certificate, verify func(protocol string, theirs gen
 	}
 }
 
-// call opens a stream on a socket that was dialled to reach the given peer. If answered is not nil, it is called once
-// the peer has answered. It may wait, and an error from it ends the call before the peer has taken it for a link.
+// call opens a stream on a socket that was dialled to reach the given peer. If answered is not nil, this is a second
+// call, and it is called once the peer has answered. It may wait, and an error from it ends the call before the peer has taken it for a link.
 func (t *Transport) call(ctx context.Context, socket net.Conn, want stake.Index, answered func() error) (*stream, error) {
 	known := t.directory.Load()
 	s := &stream{socket: corkedSocket{Conn: socket}, ours: known.Key}
-	s.tls = gate.Client(&s.socket, newTLS(known.certificate, func(_ string, theirs genesis.Key) error {
+	config := newTLS(known.certificate, func(_ string, theirs genesis.Key) error {
 		s.theirs = theirs
 		// A peer that shows a key which it has replaced must have been away during the change. We finish the handshake,
 		// so that it learns where we are (see Caller), and hang up afterwards.
@@ -85,10 +86,14 @@ func (t *Transport) call(ctx context.Context, socket net.Conn, want stake.Index,
 		if answered == nil {
 			return nil
 		}
-		s.socket.shift.pause()
-		defer s.socket.shift.resume()
-		return answered()
-	}, t.protocols.link, newPass(known.Key, t.protocols.link, want)))
+		return s.socket.shift.idle(answered)
+	}, t.protocols.link, newPass(known.Key, t.protocols.link, want))
+	if answered != nil {
+		config.ServerName = secondCall
+	} else if time.Since(t.madeAt) < StartTime {
+		config.ServerName = justStarted
+	}
+	s.tls = gate.Client(&s.socket, config)
 	err := s.handshake(ctx, t.handshakes)
 	if err != nil {
 		return s, err
@@ -132,21 +137,43 @@ func (t *Transport) answer(ctx context.Context, socket net.Conn, visit *visit) (
 		if err := t.protocols.checkOffer(hello.SupportedProtos); err != nil {
 			return nil, err
 		}
-		queue := visit.lobby.strangers
-		if b, found := t.bearerOf(hello.SupportedProtos, t.protocols.link, t.protocols.introduction); found && t.isBanned(b) {
-			return nil, errors.New("it is banned") // To hang up after the handshake would cost that, and have it call again at once.
-		} else if found && visit.sit(b) {
-			if seated, queue = b, visit.lobby.guests; !t.isGuest(b) {
-				return nil, nil
+		b, found := t.bearerOf(hello.SupportedProtos, t.protocols.link, t.protocols.introduction)
+		if found && visit.sit(b) {
+			seated = b
+			return nil, t.awaitTurn(ctx, s, visit, b, hello.ServerName)
+		}
+		if found {
+			if l := t.linkOf(b); l != nil && l.isBanned() {
+				return nil, errors.New("it is banned, and calls too often")
 			}
 		}
-		s.socket.shift.pause()
-		defer s.socket.shift.resume()
-		return nil, queue.wait(ctx)
+		return nil, s.socket.shift.idle(func() error { return visit.lobby.strangers.wait(ctx) })
 	}
 	s.tls = gate.Server(&s.socket, config)
 	err = s.handshake(ctx, t.handshakes)
 	return s, caller, err
+}
+
+// awaitTurn returns when a caller that has taken its seat is to be answered. It has asked for a server name.
+func (t *Transport) awaitTurn(ctx context.Context, s *stream, visit *visit, b bearer, name string) error {
+	l := t.linkOf(b)
+	if l == nil || !l.isBanned() && !t.isGuest(b) && name != secondCall {
+		return nil
+	}
+	return s.socket.shift.idle(func() error {
+		switch name {
+		case justStarted:
+			l.relent((*Ban).Excuse)
+		case secondCall:
+			if err := l.awaitHangUp(s.socket.Conn); err != nil {
+				return err
+			}
+		}
+		if _, err := l.outlastBan(ctx); err != nil || !t.isGuest(b) {
+			return err
+		}
+		return visit.lobby.guests.wait(ctx)
+	})
 }
 
 // handshake closes the stream if it fails.

@@ -62,15 +62,18 @@ type link struct {
 	connections  [2]*connection // by origin
 	current      *connection
 	kept         bool
-	rank         int  // its place in the queue of first dials: see Keep
-	bundled      bool // while a Bundler holds messages in the queues
+	keptFrom     time.Time // when it is first dialled for being kept
+	rank         int       // its place in the queue of first dials: see Keep
+	bundled      bool      // while a Bundler holds messages in the queues
 	dialling     bool
 	down         bool // as last reported
 	refused      bool // the last dial was, and no connection has been made since
 	backoff      time.Duration
 	nextDial     time.Time
-	bannedUntil  time.Time
 	introducedAt time.Time
+	banned       Ban
+	// relented is closed, and replaced, when a ban is shortened.
+	relented chan struct{}
 	// failedDials counts the dials that have failed or been hung up on, so that each dial tries the peer's next address.
 	failedDials atomic.Uint32
 }
@@ -100,7 +103,7 @@ func (l *link) push(channel Channel, m message) (first, accepted bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	now := time.Now()
-	if now.Before(l.bannedUntil) || !l.queues[channel].push(m, now) {
+	if l.banned.Left(now) > 0 || !l.queues[channel].push(m, now) {
 		return false, false
 	}
 	first = !m.held || !l.bundled
@@ -130,14 +133,19 @@ func (l *link) flush() {
 	}
 }
 
-func (l *link) keep(kept bool, rank int) {
+func (l *link) keep(kept bool, rank int, spread time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.rank = rank
-	if l.kept != kept {
-		l.kept = kept
-		l.stir()
+	if l.kept == kept {
+		return
 	}
+	if l.kept, l.keptFrom = kept, time.Now(); kept && spread > 0 {
+		wait := rand.N(spread)
+		l.keptFrom = l.keptFrom.Add(wait)
+		time.AfterFunc(wait, l.review)
+	}
+	l.stir()
 }
 
 func (l *link) connected() bool { return l.connection() != nil }
@@ -147,22 +155,6 @@ func (l *link) connection() *connection {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return l.current
-}
-
-// ban closes the link until a time. It reports false, and does nothing, if the peer is banned already.
-func (l *link) ban(until time.Time) bool {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if time.Now().Before(l.bannedUntil) {
-		return false
-	}
-	l.bannedUntil, l.nextDial = until, until
-	for _, c := range l.connections {
-		if c != nil {
-			c.close()
-		}
-	}
-	return true
 }
 
 // stir wakes the connection's writer. If there is no connection and one is needed, it starts to dial. The caller holds
@@ -177,7 +169,8 @@ func (l *link) stir() {
 }
 
 func (l *link) needsConnection() bool {
-	needed, now := l.kept, time.Now()
+	now := time.Now()
+	needed := l.kept && !now.Before(l.keptFrom)
 	for channel := range l.queues {
 		_, waiting := l.queues[channel].head(now)
 		needed = needed || waiting
@@ -192,7 +185,11 @@ func (l *link) dialWhileNeeded() {
 	case <-t.lifetime.Done():
 	}
 	for t.lifetime.Err() == nil {
+		wasBanned, _ := l.outlastBan(t.lifetime) // If that fails, so will the dial.
 		l.mutex.Lock()
+		if wasBanned { // Many bans may end at once, so it counts as a redial.
+			l.backoff, l.nextDial = minBackoff, time.Now().Add(heldCallTime)
+		}
 		needed, wait, line, rank := l.needsConnection(), time.Until(l.nextDial), &t.firstDials, l.rank
 		if l.refused {
 			line, rank = &t.refusedRedials, 0
@@ -221,7 +218,7 @@ func (l *link) dial() (succeeded bool) {
 		return false
 	}
 	t.sleep(4 * delay) // TCP and TLS take a round trip each
-	stream, err := l.open(int(l.failedDials.Load()), nil)
+	stream, err := l.open(t.lifetime, int(l.failedDials.Load()), nil)
 	if err == nil {
 		l.attach(stream, dialled, nil)
 		return true
@@ -241,9 +238,9 @@ func (l *link) dial() (succeeded bool) {
 }
 
 // open calls the address whose turn it is at that attempt. answered is as in call.
-func (l *link) open(attempt int, answered func() error) (*stream, error) {
+func (l *link) open(ctx context.Context, attempt int, answered func() error) (*stream, error) {
 	t := l.transport
-	ctx, cancel := context.WithTimeout(t.lifetime, handshakeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	addresses := t.directory.Load().peer(l.peer).Addresses
 	if len(addresses) == 0 {
@@ -272,7 +269,7 @@ func (l *link) attach(s *stream, from origin, silent *connection) {
 	l.build.Store(new(strings.Join(s.tls.State().PeerCertificates[0].Subject.Organization, "")))
 	admitted := false
 	l.change(func() bool {
-		admitted = !time.Now().Before(l.bannedUntil)
+		admitted = l.banned.Left(time.Now()) == 0
 		if admitted {
 			if silent != nil {
 				l.retireLocked(silent)

@@ -65,15 +65,19 @@ func (t *Transport) bearerOf(offered []string, spoken ...string) (b bearer, foun
 	return b, found && voi.Verify(b.key[:], passMessage(b.protocol, callee), pass[len(b.key):])
 }
 
-func (t *Transport) isBanned(b bearer) bool {
-	holder, _ := t.holderOf(t.directory.Load(), b)
-	l := t.link(holder)
-	if l == nil || b.protocol != t.protocols.link {
-		return false
+// linkOf returns the link that a bearer calls for, or nil if it wants an introduction.
+func (t *Transport) linkOf(b bearer) *link {
+	if b.protocol != t.protocols.link {
+		return nil
 	}
+	holder, _ := t.holderOf(t.directory.Load(), b)
+	return t.link(holder)
+}
+
+func (l *link) isBanned() bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return time.Now().Before(l.bannedUntil)
+	return l.banned.Left(time.Now()) > 0
 }
 
 // NewGuestRation returns the limit on the calls that a relay answers from all the leaves that are not entitled to it. It serves

@@ -1,8 +1,7 @@
 package peer
 
 import (
-	"errors"
-	"net"
+	"context"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -10,19 +9,17 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/machine/timer"
 )
 
-// A connection can stop carrying data without breaking, as when a firewall forgets it or a proxy hangs. So whoever has
-// been sent something, and has had nothing to say for a while, nods: it sends an empty frame. Nobody answers a nod, so an
-// idle link costs nothing.
-//
-// Silence alone doesn't end a connection, since the peer may be paused or starved, or its line full. It starts a second
-// call. Only if the peer answers that, and the old connection stays silent even then, is the handshake finished and the old
-// connection replaced. Otherwise the caller hangs up before the peer has taken the call for a link.
-// If not even its kernel answers either of them, the peer is out of reach, and the link is down.
+// A connection can stop carrying data without breaking, as when a firewall forgets it or a proxy hangs. The kernel shows the
+// first, since nothing is acknowledged. To find the second, whoever has been asked (see asking.go), and has had nothing to
+// say for a while, nods: it sends an empty frame. Nobody answers a nod, so an idle link costs nothing.
+// A connection that is silent in either way gets a second call: see second_call.go.
 
-// nodsMark in a certificate says that its holder sends nods and understands them. Older builds would ban their sender.
-const nodsMark = "nods"
-
-var errNotSilent = errors.New("the connection needs no replacing")
+const (
+	// nodsMark in a certificate says that its holder sends nods and understands them. Older builds would ban their sender.
+	nodsMark = "nods"
+	// asksMark says the same of questions. Between two that have it, only a question calls for a nod. Otherwise every message does.
+	asksMark = "asks"
+)
 
 // A pulse is the signs of life on one connection.
 type pulse struct {
@@ -30,9 +27,13 @@ type pulse struct {
 	listening atomic.Bool
 	// arrivals counts the reads that have brought bytes.
 	arrivals atomic.Uint64
-	// awaited is set from when we write a message until bytes arrive.
+	// awaited is set from when we ask for a nod until bytes arrive.
 	awaited atomic.Bool
-	// owed is set when a message's frame has arrived, and begun while any frame is arriving. Our next write clears both.
+	// unacknowledged is set from when we write a message until the kernel is seen to have delivered it.
+	unacknowledged atomic.Bool
+	// onBytes, unless it is nil, ends a second call.
+	onBytes atomic.Pointer[context.CancelFunc]
+	// owed is set when a frame has asked for a nod, and begun while any frame is arriving. Our next write clears both.
 	owed, begun atomic.Bool
 	// nodDue asks the writer for a nod. doubted is set during a second call.
 	nodDue, doubted atomic.Bool
@@ -46,27 +47,27 @@ func (p *pulse) noteBytes() {
 	p.arrivals.Add(1)
 	p.awaited.Store(false)
 	p.begun.Store(true)
+	if end := p.onBytes.Load(); end != nil {
+		(*end)()
+	}
 }
 
-func (p *pulse) noteFrame(channel Channel) {
-	if channel != nod {
+func (p *pulse) noteFrame(asks bool) {
+	if asks {
 		p.owed.Store(true)
 	}
 	p.begun.Store(false)
 }
 
 // noteWrite must come before the write.
-func (p *pulse) noteWrite(isNod bool) {
+func (p *pulse) noteWrite() {
 	p.owed.Store(false)
 	p.begun.Store(false)
 	p.nodDue.Store(false)
-	if !isNod {
-		p.awaited.Store(true)
-	}
 }
 
-func (s *stream) peerNods() bool {
-	return slices.Contains(s.tls.State().PeerCertificates[0].Subject.OrganizationalUnit, nodsMark)
+func (s *stream) peerHas(mark string) bool {
+	return slices.Contains(s.tls.State().PeerCertificates[0].Subject.OrganizationalUnit, mark)
 }
 
 func (t *Transport) watchForSilence() {
@@ -83,13 +84,12 @@ func (t *Transport) watchForSilence() {
 func (c *connection) takePulse() {
 	p := &c.stream.socket.pulse
 	listening, arrivals := p.listening.Load(), p.arrivals.Load()
-	p.owedFor = prolong(p.owedFor, c.nods && (p.owed.Load() || p.begun.Load() || !listening))
+	p.owedFor = prolong(p.owedFor, c.owesAnswer())
 	p.silentFor = prolong(p.silentFor, listening && arrivals == p.lastArrivals && c.expectsAnswer())
 	p.lastArrivals = arrivals
 	if p.owedFor >= nodTime {
 		p.owedFor = 0
-		p.nodDue.Store(true)
-		c.wake()
+		c.nodNow()
 	}
 	if p.silentFor >= silenceTime && p.doubted.CompareAndSwap(false, true) {
 		c.link.transport.spawn(func() {
@@ -97,6 +97,17 @@ func (c *connection) takePulse() {
 			c.replaceUnlessHeard(arrivals)
 		})
 	}
+}
+
+// owesAnswer is true too while the reader is busy, or within a frame, since a question may be waiting behind that.
+func (c *connection) owesAnswer() bool {
+	p := &c.stream.socket.pulse
+	return c.nods && (p.owed.Load() || p.begun.Load() || !p.listening.Load())
+}
+
+func (c *connection) nodNow() {
+	c.stream.socket.pulse.nodDue.Store(true)
+	c.wake()
 }
 
 func prolong(lasted time.Duration, goesOn bool) time.Duration {
@@ -114,43 +125,16 @@ func (c *connection) expectsAnswer() bool {
 		return true
 	}
 	defer c.writing.Unlock()
-	return c.stream.socket.pulse.awaited.Load()
+	p := &c.stream.socket.pulse
+	if p.awaited.Load() || !p.unacknowledged.Load() {
+		return p.awaited.Load()
+	}
+	found, _ := pathOf(c.stream.socket.Conn)
+	p.unacknowledged.Store(found.isSending)
+	return found.isSending && found.quietFor >= pulseGap
 }
 
 func (c *connection) isUnacknowledged() bool {
 	found, _ := pathOf(c.stream.socket.Conn)
 	return (found.losing || found.probing) && found.quietFor >= pulseGap
-}
-
-// replaceUnlessHeard calls the peer until it answers, or the connection has ended or had more than so many arrivals.
-func (c *connection) replaceUnlessHeard(arrivals uint64) {
-	l, t := c.link, c.link.transport
-	isSilent := func() bool {
-		return c.ended.Err() == nil && l.connection() == c && c.stream.socket.pulse.arrivals.Load() == arrivals
-	}
-	for attempt := 0; isSilent(); attempt++ {
-		t.inTurn(&t.redials, 0, func() bool {
-			if !isSilent() {
-				return true
-			}
-			began := time.Now()
-			s, err := l.open(attempt, func() error {
-				// A peer that was slow to answer may have just woken, and have yet to nod.
-				if t.sleep(pulseGap + min(2*time.Since(began), nodTime)); !isSilent() {
-					return errNotSilent
-				}
-				return nil
-			})
-			if err == nil {
-				t.silenceWarnings.Do(func() {
-					t.config.Logger.Warn("a connection went silent though its peer is in reach, and was replaced: check firewalls and proxies", "peer", l.peer)
-				})
-				l.attach(s, dialled, c)
-			} else if failure, is := errors.AsType[*net.OpError](err); is && failure.Op == "dial" && c.isUnacknowledged() && isSilent() {
-				c.close()
-			}
-			return !isSilent()
-		})
-		t.sleep(maxBackoff)
-	}
 }

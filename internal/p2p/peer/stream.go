@@ -34,7 +34,7 @@ type stream struct {
 // encrypt turns frames into TLS records, in the buffer. They can then go in one system call,
 // where TLS by itself would make one for each 16 KiB.
 func (s *stream) encrypt(frames []byte, buffer *writeBuffer) (records []byte, err error) {
-	s.socket.pulse.noteWrite(Channel(frames[0]) == nod)
+	s.socket.pulse.noteWrite()
 	s.socket.cork(buffer[:0])
 	_, err = s.tls.Write(frames)
 	return s.socket.cork(nil), err

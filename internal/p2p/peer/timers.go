@@ -26,14 +26,16 @@ const (
 	callGap = maxBackoff / 4
 	// strangerGap is how often a caller without a pass is answered, over time. That takes about a tenth of a core.
 	strangerGap = 4 * time.Millisecond
+	// heldCallTime is how long after a ban the peer is left to finish the call that it has waiting, before it is dialled.
+	heldCallTime = 300 * time.Millisecond
 	// acceptPause is the wait after a failed accept, usually for want of file descriptors.
 	acceptPause = 50 * time.Millisecond
 	// idleTime is how often a dialled connection is checked for traffic, if its peer is not one to Keep. It is closed
 	// after a whole idleTime with no traffic, and so between one and two idleTimes after its last message.
 	idleTime = time.Minute
 	// keepAliveGap is how often the kernel probes an idle connection. Most of a relay's hundreds are idle, and with Go's
-	// 15 s they would exchange a hundred packets a second.
-	keepAliveGap = time.Minute
+	// 15 s they would exchange a hundred packets a second. It is under the four minutes after which some firewalls forget one.
+	keepAliveGap = 3 * time.Minute
 	// maxRetransmissionGap caps the kernel's wait before it sends lost data again. Left alone, the kernel doubles that
 	// wait each time, so after a partition of a minute it could stay silent for up to another minute.
 	maxRetransmissionGap = time.Second
@@ -45,6 +47,11 @@ const (
 	pulseGap    = 500 * time.Millisecond
 	nodTime     = 3 * pulseGap
 	silenceTime = 5 * pulseGap
+	// A node that gets a second call gives itself readingTime to find a question on the old connection, and then gives the
+	// caller hangUpTime to hear the nod and hang up.
+	readingTime, hangUpTime = 100 * time.Millisecond, 400 * time.Millisecond
+	// waryTime is for how long every write asks for a nod, once a silent connection has been replaced.
+	waryTime = time.Minute
 	// handshakeTimeout is long because a paused peer's kernel still accepts the
 	// connection, and the peer answers the moment it resumes.
 	handshakeTimeout = 10 * time.Second

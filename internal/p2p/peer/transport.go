@@ -22,7 +22,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tidewater-clearing/tidewater/internal/p2p/gate"
-	"github.com/tidewater-clearing/tidewater/internal/p2p/health"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
@@ -87,6 +86,8 @@ type Transport struct {
 	linking                             sync.RWMutex
 	firstDials, redials, refusedRedials turns
 	handshakes                          workbench
+	// foundSilentAt is when a silent connection was last replaced, or nil.
+	foundSilentAt atomic.Pointer[time.Time]
 
 	passage    atomic.Pointer[passage]
 	introducer Introducer
@@ -99,12 +100,14 @@ type Transport struct {
 	forkWarnings    rate.Sometimes
 	banWarnings     *rate.Limiter
 
+	madeAt   time.Time
 	started  chan struct{}
 	lifetime context.Context
 	stop     context.CancelFunc
 	spawning sync.Mutex // keeps spawn from starting a worker while Run waits for them
 	workers  sync.WaitGroup
 	keeping  sync.Mutex // makes each Keep take effect as a whole
+	kept     int        // how many peers the last Keep named
 }
 
 // New returns a transport that queues what it is given until Run is called.
@@ -125,6 +128,7 @@ func New(config Config) *Transport {
 		silenceWarnings: rate.Sometimes{Interval: warningGap},
 		forkWarnings:    rate.Sometimes{Interval: warningGap},
 		banWarnings:     rate.NewLimiter(rate.Every(banWarningGap), banWarningBurst),
+		madeAt:          time.Now(),
 		started:         make(chan struct{}),
 	}
 	t.lifetime, t.stop = context.WithCancel(context.Background())
@@ -214,7 +218,8 @@ func (t *Transport) enqueuePastTap(to stake.Index, channel Channel, m message) (
 }
 
 // Keep replaces the set of peers whose links are dialled ahead of need and
-// never closed for being idle. Their first dials take turns in the order given.
+// never closed for being idle. Their first dials take turns in the order given. But peers that are added to a
+// large set are dialled at random times within KeepSpread, unless a message is waiting.
 func (t *Transport) Keep(peers []stake.Index) {
 	t.keeping.Lock()
 	defer t.keeping.Unlock()
@@ -222,16 +227,11 @@ func (t *Transport) Keep(peers []stake.Index) {
 	for rank, peer := range peers {
 		ranks[t.link(peer)] = rank
 	}
+	spread := KeepSpread(t.kept, len(peers))
+	t.kept = len(peers)
 	for _, l := range t.allLinks() {
 		rank, kept := ranks[l]
-		l.keep(kept, rank)
-	}
-}
-
-// Ban closes the link to a peer that broke the protocol, and keeps it closed for as long as a ban lasts.
-func (t *Transport) Ban(peer stake.Index, reason string) {
-	if l := t.link(peer); l != nil && l.ban(time.Now().Add(health.BanTime)) && t.banWarnings.Allow() {
-		t.config.Logger.Warn("peer banned", "peer", peer, "reason", reason, "for", health.BanTime)
+		l.keep(kept, rank, spread)
 	}
 }
 

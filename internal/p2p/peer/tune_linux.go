@@ -64,10 +64,11 @@ func pathOf(socket net.Conn) (found path, known bool) {
 	_ = raw.Control(func(descriptor uintptr) { // It fails only if the socket has just been closed.
 		if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
 			found, known = path{
-				queueing: (time.Duration(info.Rtt) - time.Duration(info.Min_rtt)) * time.Microsecond,
-				losing:   info.Ca_state >= recovering,
-				probing:  info.Probes > 1,
-				quietFor: time.Duration(info.Last_ack_recv) * time.Millisecond,
+				queueing:  (time.Duration(info.Rtt) - time.Duration(info.Min_rtt)) * time.Microsecond,
+				isSending: info.Unacked > 0 || info.Probes > 0,
+				losing:    info.Ca_state >= recovering,
+				probing:   info.Probes > 1,
+				quietFor:  time.Duration(info.Last_ack_recv) * time.Millisecond,
 			}, true
 		}
 	})

@@ -34,6 +34,13 @@ func (w workbench) begin(ctx context.Context) *shift {
 	return s
 }
 
+// idle gives up the place for a wait.
+func (s *shift) idle(wait func() error) error {
+	s.pause()
+	defer s.resume()
+	return wait()
+}
+
 func (s *shift) pause() {
 	if s != nil && s.placed {
 		s.placed = false

@@ -72,15 +72,14 @@ func newestFinal(final chain.FinalBlock, records []consensus.Record) chain.Final
 func (e *Engine) receiveConsensus(now time.Time, from stake.Index, payload []byte) {
 	message, err := overlay.Decode(payload)
 	if err != nil {
-		e.health.Ban(from, now)
-		e.config.Transport.Ban(from, err.Error())
+		e.shed(now, from, err.Error())
 		return
 	}
 	e.lookForFork(from, message)
 	e.lookForRestart(now, from, message)
 	e.carryOut(now, e.router.Receive(now, from, message))
 	if wait := e.router.Charge(from, len(payload)); wait > 0 {
-		e.config.Transport.Pause(from, wait)
+		e.holdBack(now, from, wait)
 	}
 }
 
@@ -109,7 +108,7 @@ func (e *Engine) carryOut(now time.Time, effects overlay.Effects) {
 		e.afterSaves(now, func(now time.Time) { e.announce(now, final) })
 	}
 	for _, offence := range effects.Offences {
-		e.config.Transport.Ban(offence.Peer, offence.Reason)
+		e.shed(now, offence.Peer, offence.Reason)
 	}
 	for _, proof := range effects.Evidence {
 		e.keepEvidence(now, proof)
@@ -142,6 +141,7 @@ func (e *Engine) announce(now time.Time, final chain.FinalBlock) {
 		return
 	}
 	e.final = final
+	e.shedding.noteFinal(now, e.config.History.Current().Parameters.BlockInterval.Duration())
 	if !chain.IsClosing(final.Height) {
 		e.drought.Note(e.network.IsEmergency(final.Iteration), now)
 	}

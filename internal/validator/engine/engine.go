@@ -43,6 +43,9 @@ import (
 // explains the methods. None of them may block, or call the engine.
 type Transport interface {
 	peer.Links
+	Shed(peer stake.Index, reason string)
+	Recall()
+	HangUp(peer stake.Index)
 	Ask(address string, key ed25519.PrivateKey, question []byte)
 	Caller() string
 }
@@ -107,6 +110,7 @@ type Engine struct {
 	twins           Twins
 	stagger         stagger
 	thaw            thaw
+	shedding        shedding
 	evidence        *evidence
 	closers         []io.Closer
 
@@ -265,7 +269,7 @@ func (e *Engine) Deadline() time.Time {
 	case !e.thaw.until.IsZero():
 		return e.thaw.until
 	}
-	return timer.FirstDeadline(e.router.Deadline(), e.introductions.askAt, e.stagger.deadline(), e.readKeysAt, e.twins.reviewAt)
+	return timer.FirstDeadline(e.router.Deadline(), e.introductions.askAt, e.stagger.deadline(), e.readKeysAt, e.twins.reviewAt, e.shedding.deadline())
 }
 
 // settle runs at the end of every call of the engine. It lets each part act on what the others have done, until none
@@ -282,6 +286,9 @@ func (e *Engine) settle(now time.Time) {
 	if !e.isSilent() {
 		e.askIfLost(now)
 		e.followStagger(now)
+	}
+	if e.shedding.isDue(now) {
+		e.config.Transport.Recall()
 	}
 	e.awaitKeys(now)
 	e.publish()

@@ -23,6 +23,17 @@ type accuser struct {
 	// accused have had evidence reported against them, and suspected too, but under a change that has no handover yet.
 	accused, suspected stake.Set
 	accusations        int // at this height
+	// unchecked are the pairs of votes for which peers were banned, one for each at most. They outlast the tallies, since a
+	// banned peer sends no more, and hundreds may be waiting.
+	unchecked []chain.Evidence
+}
+
+func (a *accuser) keepForCheck(pair chain.Evidence) {
+	signer := pair.First.Signer
+	if !a.accusedBy(pair).Has(signer) {
+		a.unchecked = append(slices.DeleteFunc(a.unchecked, func(earlier chain.Evidence) bool { return earlier.First.Signer == signer }), pair)
+		a.clock.WakeAt(a.clock.Now)
+	}
 }
 
 // noteSuspects marks a tally that has just gained signers, if any of its signers is a suspect.
@@ -56,14 +67,30 @@ func (a *accuser) findSuspect(t *tally) (suspect stake.Index, rival *tally, foun
 func (a *accuser) seekEvidence() {
 	for a.accusations < maxAccusations {
 		place := slices.IndexFunc(a.tallies.all, func(t *tally) bool { return t.suspect })
-		if place < 0 || !a.tallies.mayCheckLeaves() {
+		if place < 0 && len(a.unchecked) == 0 || !a.tallies.mayCheckLeaves() {
 			return
+		}
+		if place < 0 {
+			a.checkOldestPair()
+			continue
 		}
 		t := a.tallies.all[place]
 		suspect, rival, found := a.findSuspect(t)
 		if t.suspect = found; found {
 			a.checkSuspect(suspect, rival, t)
 		}
+	}
+}
+
+func (a *accuser) checkOldestPair() {
+	pair := a.unchecked[0]
+	if a.unchecked = a.unchecked[1:]; a.accusedBy(pair).Has(pair.First.Signer) {
+		return
+	}
+	if _, err := pair.Verify(a.network()); err != nil {
+		a.tallies.restFromLeaves()
+	} else {
+		a.accuse(pair)
 	}
 }
 

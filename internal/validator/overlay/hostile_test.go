@@ -233,15 +233,15 @@ func TestHostileMessagesLeaveMemoryFlat(t *testing.T) {
 	}
 }
 
-// These floods never earn a ban, since no signature in them is worth checking.
+// These floods never earn a ban, since no signature in them is worth checking, and no two break a signing rule.
 func TestQuietFloodsLeaveMemoryFlat(t *testing.T) {
 	t.Parallel()
 	for name, statement := range map[string]func(height uint64, n int) chain.Statement{
 		"ever new blocks": func(height uint64, n int) chain.Statement {
-			return chain.Statement{Kind: chain.Ratify, Height: height, Block: chain.Hash{byte(n), byte(n >> 8)}}
+			return chain.Statement{Kind: chain.Attest, Height: height, Block: chain.Hash{byte(n), byte(n >> 8)}}
 		},
 		"one more block than is remembered": func(height uint64, n int) chain.Statement {
-			return chain.Statement{Kind: chain.Ratify, Height: height, Block: chain.Hash{byte(n % (maxTalliesPerPeer + 1))}}
+			return chain.Statement{Kind: chain.Attest, Height: height, Block: chain.Hash{byte(n % (maxTalliesPerPeer + 1))}}
 		},
 	} {
 		a := newAttacker(t, 3)
@@ -372,7 +372,7 @@ func TestACrowdOfLeavesOpensFewTallies(t *testing.T) {
 	relay := New(Config{Config: consensus.Config{History: network.History, Keyring: network.Keyring}, Health: new(health.View)}, now)
 	for leaf := stake.Index(relays); leaf < relays+leaves; leaf++ {
 		for n := range maxTalliesPerPeer {
-			madeUp := chain.Statement{Kind: chain.Ratify, Height: 1, Block: chain.Hash{byte(leaf), byte(n)}}
+			madeUp := chain.Statement{Kind: chain.Attest, Height: 1, Block: chain.Hash{byte(leaf), byte(n)}}
 			relay.Receive(now, leaf, &Votes{Statement: madeUp, Ballots: []Ballot{{Signer: leaf}}})
 		}
 	}

@@ -22,19 +22,3 @@ func TestARelayThatIsRolledBackInAStallIsRemindedOfItsValidatedProposal(t *testi
 	}
 	c.mustPlay("it returns", "roll-back a\ntransfer\nstart a\nrun 30s")
 }
-
-// To leave its link unread stops no packet, and on a full machine it is the packets that make rows late.
-func TestARelayIsBannedOnceItsOwnVotesAreProvenToConflict(t *testing.T) {
-	if openbug.Fails(t, 1529, `abc bans d: true of \[\]`) {
-		return
-	}
-	c := newCluster(t)
-	c.mustPlay("it equivocates", `await all attested 4.* within=20s
-		hold ratify 5.0 from=abce
-		hold ratify 6.1
-		await all attested 5.1
-		forge ratify 5.0 from=d to=abc
-		forge rival ratify 5.0 from=d to=abc
-		await abc proves that d broke once`)
-	c.mustPlay("it is shed", "await abc bans d")
-}

@@ -11,7 +11,7 @@ import (
 )
 
 // Two rules bound what peers can make a validator take in. A relay serves only the leaves that are
-// entitled to it, and a few guests. And every peer has a quota, beyond which its link goes unread.
+// entitled to it, and a few guests. And every peer has a quota, beyond which its link goes unread, and is in the end closed.
 
 // Each quota is well above what an honest peer sends in the long run. AtOnce has room for all that can pile up in a
 // link during a partition, which breaks the link after 15 s.
@@ -34,6 +34,9 @@ func (r *Router) Charge(from stake.Index, size int) time.Duration {
 	}
 	return r.quotas.Charge(from, size, allowed, r.moment())
 }
+
+// Judge says what to do about a peer whose link is to go unread.
+func (r *Router) Judge(from stake.Index) quota.Verdict { return r.quotas.Judge(from) }
 
 // moment has the configured timeout, since the one that this validator goes by may have stretched further than the peer's.
 func (s *station) moment() quota.Moment {

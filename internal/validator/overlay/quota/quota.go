@@ -3,6 +3,7 @@
 // Nothing can stop a faulty peer from sending. But a validator can leave its link unread, and once the sockets'
 // buffers are full, TCP holds the peer back. So each peer has a token bucket, which holds more than an honest one
 // ever sends. A peer that empties it loses nothing and is accused of nothing: its next message only has to wait.
+// Only one that stays beyond its quota is judged: see Verdict.
 //
 // A bucket fills both with time and with the chain. Honest traffic grows with the number of heights, which may come
 // as fast as the network allows, and a height that lasts is full of repeats.
@@ -52,6 +53,7 @@ type bucket struct {
 	// since the peer may not know of it yet. A relay that has been paused may send 120 messages at once, which is more
 	// than a stranger may, before it reads the handover that retired it.
 	atOnce float64
+	overdraft
 }
 
 // Charge counts a message of so many bytes, and returns how long the peer's next must wait.
@@ -63,7 +65,7 @@ func (b *Buckets) Charge(peer stake.Index, size int, quota Quota, moment Moment)
 	earned := perSecond*max(0, moment.Now.Sub(last.at).Seconds()) + quota.PerHeight*float64(moment.Height-min(last.height, moment.Height))
 	cost := 1 + float64(size)/messageSize
 	used := max(0, last.used-earned) + cost
-	b.byPeer[peer] = bucket{used, moment.Now, moment.Height, atOnce}
+	b.byPeer[peer] = bucket{used, moment.Now, moment.Height, atOnce, last.overdraft.after(used, depth, moment.Now)}
 	// The wait is capped at what this message cost. So a bucket that has just become shallower leaves no large debt
 	// to be waited out.
 	return time.Duration(min(max(0, used-depth), cost) / perSecond * float64(time.Second))
