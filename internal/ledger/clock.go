@@ -44,7 +44,7 @@ func (x *execution) setBudget(parent *registry) {
 	x.Agenda.Pace = parent.paceAt(x.block.Time)
 	limit, isHurried := x.Limits.Budget, x.block.Hurried || len(x.block.Bodies) > 0
 	if rule.TransfersGoFirst.HoldsIn(x.Protocol) && x.yields(parent, isHurried) {
-		x.Budget = state.BudgetOf(1, true)
+		x.Budget = state.YieldedBudget(limit)
 		return
 	}
 	if !isHurried || x.Protocol < 4 {

@@ -25,7 +25,7 @@ func newLongNight(t *testing.T) *longNight {
 	return &longNight{script: s}
 }
 
-// yields plays a pair of blocks, and reports whether the second had only one step. Before each block the ledger is restored
+// yields plays a pair of blocks, and reports whether the second had next to no budget. Before each block the ledger is restored
 // from its checkpoint, or another is undone.
 func (n *longNight) yields(gap int64, transfers int) bool {
 	n.pairs++
@@ -38,7 +38,7 @@ func (n *longNight) yields(gap int64, transfers int) bool {
 	n.play.upset(n.pairs%3 == 0)
 	defer n.play.apply(Block{Time: block.Time})
 	defer n.play.Undo()
-	return n.play.begin(Block{Time: block.Time}).Budget.Left() == 1
+	return n.play.begin(Block{Time: block.Time}).Budget.Left() == n.play.Limits.Budget/1024
 }
 
 func TestTheClockYieldsToABacklogOfTransfers(t *testing.T) {
@@ -67,7 +67,7 @@ func TestTheClockYieldsOnlyInANightAndFromVersion5(t *testing.T) {
 	s := newScriptIn(t, genesis.Version4, math.MaxInt)
 	s.play.Limits.Window, s.play.Limits.Owed = 8, 0
 	s.block("1s", "100x night# PAY 0>1 EUR=1 due=10s")
-	if s.play.Limits.Budget = 1600; (&longNight{script: s}).yields(30_000, 0) {
+	if s.play.Limits.Budget = 1024; (&longNight{script: s}).yields(30_000, 0) {
 		t.Error("the clock of version 4 has yielded")
 	}
 }

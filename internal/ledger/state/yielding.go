@@ -2,7 +2,7 @@ package state
 
 // After an outage, desks have hundreds of thousands of transfers waiting, and a night may have fallen due meanwhile. The transfers
 // were promised within seconds, and the night's trades end the same whenever the clock comes to them. So the transfers go first:
-// in their pairs of blocks the clock takes only one step. journal/transfers-first.md has the measurements.
+// in their pairs of blocks the clock has about a millisecond. journal/transfers-first.md has the measurements.
 
 // Yielding says which pairs do that. Like a Pace, it goes only by the chain, and begins afresh once the clock has caught up.
 type Yielding struct {
@@ -22,6 +22,12 @@ const (
 	// stallYields blocks yield whatever they close.
 	stallDelay, stallYields = 4000, 2
 )
+
+// YieldedBudget returns what a block that yields has of a whole budget.
+func YieldedBudget(limit int) Budget {
+	const share = 64
+	return BudgetOf(limit/share, true)
+}
 
 // AfterTransfers takes a block that desks wait for: the milliseconds since its parent's time, those that are usual, and whether
 // it has many instructions. A large block alone shows no backlog, since a quick network may have one in every pair.
