@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
 )
 
 func TestTheIndexesServeEveryVersionAndGiveBackTheirMemory(t *testing.T) {
@@ -33,5 +34,33 @@ func TestTheIndexesServeEveryVersionAndGiveBackTheirMemory(t *testing.T) {
 	}
 	if slots, numbers := len(emptied.byRef.slots), len(emptied.byMember[0]); slots > count/5 || numbers > count/10 {
 		t.Fatalf("one trade keeps %d slots and %d numbers", slots, numbers)
+	}
+}
+
+// Members choose which trades the survey's sample finds.
+func TestAnIndexThatWasSizedForTooFewRefsHasThemAll(t *testing.T) {
+	const count = 250_000
+	r, key := NewRegister(), func(number, which int) instruction.RefKey {
+		return instruction.KeyOfRef(uint64(which), fmt.Sprint(number))
+	}
+	for number := 1; number <= count; number++ {
+		made := &trade{number: uint64(number), step: instruction.OnHold, matched: true, request: new(state.OpenInstruction)}
+		made.sides[0].Newest.Key, made.sides[1].Newest.Key, made.request.Newest.Key = key(number, 0), key(number, 1), key(number, 2)
+		made.pack()
+		r.byNumber.set(made.number, made.record)
+	}
+	indexer := r.beginIndexes(count, nil)
+	for each := range r.from(0) {
+		r.count(each, 1)
+		indexer.add(each)
+	}
+	indexer.flush()
+	for number := 1; number <= count; number += 7 {
+		if found, _ := r.find(key(number, number%4)); (found != nil && found.number == uint64(number)) != (number%4 < 3) {
+			t.Fatalf("ref %d of trade %d finds %v", number%4, number, found)
+		}
+	}
+	if r.replace(r.trade(1), nil); r.byRef.room < r.refs {
+		t.Errorf("after a change, %d refs have room for only %d more", r.refs, r.byRef.room)
 	}
 }
