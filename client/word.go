@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
 // "Replicated" is only a relay's word. A block shows it to be false, but that costs the submission one block, or two if the
@@ -57,10 +59,11 @@ func (c *Client) isInBacklog(s *submission, now time.Time) bool {
 	return c.cadence.isDown(now) || !s.express && c.patience.isCongested(now)
 }
 
-// secondersFor returns how many relays should second a word that is given now.
-func (c *Client) secondersFor(s *submission, now time.Time) int {
+// secondersFor returns how many relays should second a word that is given now. The desk's own node needs none. An observer
+// speaks before any batch is made, so a second one would have the submission batched again, and its own client does the seconding.
+func (c *Client) secondersFor(s *submission, speaker *link, now time.Time) int {
 	switch {
-	case c.isInBacklog(s, now):
+	case c.isInBacklog(s, now), speaker.node.Own, speaker.validator >= stake.MaxValidators:
 		return 0
 	case c.isWary(now):
 		return seconders

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
 // Among hundreds of relays a block takes nearly its interval. So the next has opened before the client has seen through the lie.
@@ -109,4 +111,16 @@ func TestHalfOfThePoolIsNeverCaught(t *testing.T) {
 	if caught := count(c.links, func(l *link) bool { return l.node.record.isCaught(now) }); caught != poolSize/2 || c.links[0].node.record.isCaught(now) {
 		t.Errorf("%d are caught", caught)
 	}
+}
+
+func TestAnObserversWordIsNotSeconded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := censoredModel(t, 1, modelInterval-100*time.Millisecond, sound)
+		for _, l := range m.links {
+			l.validator += stake.MaxValidators
+		}
+		if m.run(1, 5*modelInterval); m.copiesEach() > 1 {
+			t.Errorf("%.2f copies each", m.copiesEach())
+		}
+	})
 }
