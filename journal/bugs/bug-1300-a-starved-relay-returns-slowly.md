@@ -8,6 +8,8 @@
 
 **Tried.** That relay read 61 MB for 42 MB of changes, so we had it fetch no batch until a checkpoint's pieces were in: [the patch](../tried/batches-after-pieces.patch), which also has its benchmark. Six of 20 relays return to a moving chain of 10,000 rows a second, with their work tripled, and servers give 3 MiB a second. Over eight absences of 23 to 30 s, the last was level in 9.1 s on average without it, and in 9.9 s with it. It was worse in six, and saved no bytes. We dropped it.
 
+**Since then** a relay that is near the chain catches up at the usual priority, and puts off its chores. That [halved the time to catch up](../returns-on-full-machines.md) where other programs take the cores. It does nothing for a fixed share of a core, as in the test.
+
 **Not tried.** In a profile of 125 samples of a relay on 0.09 core, replaying had 31% and desks' handshakes 16%.
 
-**Test.** `TestARelayThatIsShortOfCoresIsBackWithinTwentySeconds` is expected to fail. Its simulated relay has 0.15 core at 9,000 rows a second, and takes about 40 s. With 0.3 core it took 13.5 s. On real processes, play `starve` with a `restart` in `tidelab bench`, at a little under the cores that a ledger node takes to follow.
+**Test.** `TestARelayThatIsShortOfCoresIsBackWithinTwentySeconds` is expected to fail. Its simulated relay has 0.15 core at 9,000 rows a second, and is not back within the run's last 58 s. On real processes, play `starve` with a `restart` in `tidelab bench`, at a little under the cores that a ledger node takes to follow.
