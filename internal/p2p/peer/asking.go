@@ -3,7 +3,8 @@ package peer
 import "time"
 
 // Among hundreds of relays most links carry a message or two one way, and then nothing for a minute. A nod for each would
-// be a quarter of all packets. So a nod must be asked for, by an empty frame at the end of a write.
+// be a quarter of all packets. So a nod must be asked for, by an empty frame at the end of a write. That finds
+// a hung proxy a second or two later, so a node that keeps only FewLinks asks with every write.
 
 const (
 	// The layers above repeat what matters, every 1 to 3 s. So a write asks if an unanswered one came before it by at least
@@ -40,7 +41,7 @@ func (c *connection) withQuestion(frames []byte) []byte {
 	}
 	// A long write may wait for room, and that counts as silence too. And connections seldom go silent alone.
 	now := time.Now()
-	asks := c.unanswered.Add(now) || len(frames) >= maxFrameBody || c.link.transport.isWary(now)
+	asks := c.unanswered.Add(now) || len(frames) >= maxFrameBody || c.link.transport.isWary(now) || c.link.transport.kept.Load() <= FewLinks
 	if asks && !c.saidGoodbye && !p.awaited.Swap(true) {
 		frames, _ = appendFrame(frames, question, nil)
 	}

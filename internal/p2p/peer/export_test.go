@@ -19,3 +19,6 @@ var NewPass = newPass
 
 // Age makes a transport that has yet to call anyone one that has been running for long.
 func (t *Transport) Age() { t.madeAt = t.madeAt.Add(-StartTime) }
+
+// Thrift has a transport ask for nods as one with many links does.
+func (t *Transport) Thrift() { t.kept.Store(FewLinks + 1) }

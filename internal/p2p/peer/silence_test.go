@@ -81,14 +81,19 @@ func TestASilentConnectionIsReplaced(t *testing.T) {
 		caller, sender stake.Index
 		size           int
 		oneWay         bool
+		thrifty        bool
 	}{
-		"by its caller":              {0, 0, 1, false},
-		"by the higher callee":       {0, 1, 1, false},
-		"by the lower callee":        {1, 0, 1, false},
-		"one way, with full buffers": {1, 1, peer.CatchUp.MaxPayload(), true},
+		"by its caller":              {0, 0, 1, false, false},
+		"among many links":           {0, 0, 1, false, true},
+		"by the higher callee":       {0, 1, 1, false, false},
+		"by the lower callee":        {1, 0, 1, false, false},
+		"one way, with full buffers": {1, 1, peer.CatchUp.MaxPayload(), true, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r, p := behindProxy(t)
+			if c.thrifty {
+				r.Transports[c.sender].Thrift()
+			}
 			r.exchange(t, c.caller, 1-c.caller, "before")
 			if p.heldOut.Store(p.calls.Load()); !c.oneWay {
 				p.hold(p.calls.Load())

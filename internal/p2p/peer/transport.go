@@ -106,8 +106,8 @@ type Transport struct {
 	stop     context.CancelFunc
 	spawning sync.Mutex // keeps spawn from starting a worker while Run waits for them
 	workers  sync.WaitGroup
-	keeping  sync.Mutex // makes each Keep take effect as a whole
-	kept     int        // how many peers the last Keep named
+	keeping  sync.Mutex   // makes each Keep take effect as a whole
+	kept     atomic.Int64 // how many peers the last Keep named
 }
 
 // New returns a transport that queues what it is given until Run is called.
@@ -227,8 +227,7 @@ func (t *Transport) Keep(peers []stake.Index) {
 	for rank, peer := range peers {
 		ranks[t.link(peer)] = rank
 	}
-	spread := KeepSpread(t.kept, len(peers))
-	t.kept = len(peers)
+	spread := KeepSpread(int(t.kept.Swap(int64(len(peers)))), len(peers))
 	for _, l := range t.allLinks() {
 		rank, kept := ranks[l]
 		l.keep(kept, rank, spread)

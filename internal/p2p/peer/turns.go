@@ -22,15 +22,18 @@ const maxRefusedRedials = 16
 // each other, which doubles the work. A relay that waits its turn is often dialled first, and then needn't dial.
 const maxFirstDials = 8
 
+// FewLinks is how many links a node can keep without any thrift. Beyond that it spreads its dials, and asks for few nods.
+const FewLinks = 64
+
 // KeepSpread returns the time over which a node spreads its dials to the peers that a change has added, given how many it
 // kept before and keeps now. All hear of a change at once, and 50 new relays among 440 need 44,000 connections, none of them
 // soon. This way each new relay gets about 50 a second. A node that has just started kept none, and must hurry.
 func KeepSpread(before, now int) time.Duration {
-	const few, each = 64, 40 * time.Millisecond
+	const each = 40 * time.Millisecond
 	if before == 0 {
 		return 0
 	}
-	return time.Duration(max(0, now-few)) * each
+	return time.Duration(max(0, now-FewLinks)) * each
 }
 
 // turns limits how many dials are under way at once. The others wait in order of their rank, a number that the caller
