@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
@@ -100,6 +101,17 @@ func (n *Network) Message(statement Statement) []byte {
 func (n *Network) VerifyVote(vote Vote) bool {
 	own, err := n.For(vote.Electorate)
 	return err == nil && own.Table.Has(vote.Signer) && n.verifySignature(own, vote.Signer, own.Message(vote.Statement), vote.Signature)
+}
+
+// VerifyVotes reports whether some votes are all true, with one pairing for each electorate.
+func (n *Network) VerifyVotes(votes ...Vote) bool {
+	err := n.VerifyTogether(func(n *Network) error {
+		if slices.ContainsFunc(votes, func(vote Vote) bool { return !n.VerifyVote(vote) }) {
+			return errors.New("a malformed vote")
+		}
+		return nil
+	})
+	return err == nil
 }
 
 // isBySeats reports whether the votes for a statement are weighed by the seats of a drawn committee.
@@ -259,12 +271,13 @@ type putOffClaim struct {
 // verifySignature checks one signer's signature by an electorate's keys, or leaves that to VerifyTogether.
 func (n *Network) verifySignature(own *Network, signer stake.Index, message []byte, signature bls.Signature) bool {
 	signers, signatures := []uint32{uint32(signer)}, []bls.Signature{signature}
-	if n.putOff == nil {
-		return own.Keys.VerifyEach(signers, message, signatures)
+	if n.putOff != nil {
+		if sum, isPoint := own.Keys.Add(signatures); isPoint {
+			*n.putOff = append(*n.putOff, putOffClaim{bls.Claim{Signers: signers, Message: message, Sum: sum}, own.Electorate})
+			return true
+		}
 	}
-	sum, isPoint := own.Keys.Add(signatures)
-	*n.putOff = append(*n.putOff, putOffClaim{bls.Claim{Signers: signers, Message: message, Sum: sum}, own.Electorate})
-	return isPoint
+	return own.Keys.VerifyEach(signers, message, signatures)
 }
 
 func (n *Network) verifySignersOnce(certificate *Certificate) bool {

@@ -187,3 +187,25 @@ func TestATicketCostsNoPairingOfItsOwnAndYetIsChecked(t *testing.T) {
 		t.Errorf("the block took %d checks (%v)", checks, err)
 	}
 }
+
+func TestTwoVotesFromOneCarrierAreEvidenceAfterOneCheckAndOnlyIfBothAreTrue(t *testing.T) {
+	const carrier, leaf = 1, 31
+	for forged := range byte(3) {
+		s, checks := newScreening(t), 0
+		s.Router.network().Keys = countingKeys{s.Router.network().Keys, &checks}
+		var offences, evidence int
+		for block := byte(1); block <= 2; block++ {
+			statement, signer := chain.Statement{Kind: chain.Ratify, Height: 1, Block: chain.Hash{block}}, stake.Index(leaf)
+			if block == forged {
+				signer = carrier
+			}
+			ballots := []Ballot{{Signer: leaf, Signature: s.network.Vote(statement, signer).Signature}}
+			for _, effects := range []Effects{s.Receive(s.now, carrier, &Votes{Statement: statement, Ballots: ballots}), s.Tick(s.now)} {
+				offences, evidence = offences+len(effects.Offences), evidence+len(effects.Evidence)
+			}
+		}
+		if checks != 1 || offences+evidence != 1 || (evidence == 1) != (forged == 0) {
+			t.Errorf("with vote %d forged: %d checks, %d offences and %d accusations", forged, checks, offences, evidence)
+		}
+	}
+}

@@ -95,16 +95,20 @@ func (a *accuser) checkOldestPair() {
 }
 
 func (a *accuser) checkSuspect(suspect stake.Index, first, second *tally) {
-	var both [2]chain.Vote
-	for i, t := range []*tally{first, second} {
-		var source stake.Index
-		if both[i], source = t.VoteOf(suspect); !t.VerifyEach([]Ballot{{Signer: suspect, Signature: both[i].Signature}}) {
-			a.tallies.expel(source)
-			a.tallies.restFromLeaves()
-			return
-		}
+	one, source := first.VoteOf(suspect)
+	other, otherSource := second.VoteOf(suspect)
+	// If one peer sent both, it needn't be known which is false, and they share a pairing.
+	isOneCheck := source == otherSource && first.network == second.network
+	switch {
+	case isOneCheck && !first.network.VerifyVotes(one, other), !isOneCheck && !first.network.VerifyVotes(one):
+		a.tallies.expel(source)
+	case !isOneCheck && !second.network.VerifyVotes(other):
+		a.tallies.expel(otherSource)
+	default:
+		a.accuse(chain.Evidence{First: one, Second: other})
+		return
 	}
-	a.accuse(chain.Evidence{First: both[0], Second: both[1]})
+	a.tallies.restFromLeaves()
 }
 
 // accuse reports evidence whose votes have been verified, once for each validator until the table changes.
