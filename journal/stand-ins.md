@@ -24,6 +24,18 @@ So a relay turns to stand-ins just when its waits are stretched. With 16 anchors
 **A mix.** Some relays may be stretched and others not. About half of the stand-ins are anchors, since both go by stake, and those get everyone's votes. From its first repeat a relay that is not stretched sends to both.
 A relay of release 0.3 sends only to the anchors, or with over 128 of them to at least 16 stand-ins, of which ours are the first. No message has changed. At worst the two builds' votes meet at the eighth repeat.
 
+## What it gains
+
+Simulated: 10 s of a stall among equal stakes, with every machine crowded.
+
+| Messages from each relay to the others | 72 validators | 144 |
+|---|---|---|
+| With the anchors | 846 | 1,669 |
+| With stand-ins | 630 | 542 |
+
+The simulated crowded day has only 23 anchors, so it shows little of this. [Its figures](looking-at-the-cores.md#the-jam) are with the other changes.
+We also made 60 equal validators rely on stand-ins always, with the usual waits, and played 66 of the strategies once each. The worst wait was 7.7 s.
+
 ## The longest wait
 
 With up to 256 relays on machines with room, [the sum](timers.md#the-longest-wait) is as it was. Row by row, in terms of `T` and with `δ` = 80 ms, it is
@@ -50,4 +62,4 @@ Three steps wait for that repeat: the earlier closing block's round, the censor'
 **So this costs something.** A table of over 256 relays and up to 128 anchors had 14 s against every such attacker, and now has 21 s against one that tries a million blocks between two pairs. So does a smaller table while its machines are crowded.
 A table with over 128 anchors had 16 stand-ins that doubled, and such an attacker now gains one more repeat there. We found no seed that a proposer can't try out: a certificate's sum depends on who signs, and only emergency mode has tickets.
 
-None of this is played in the simulator, whose attackers don't try out blocks.
+The table's last four rows are not played in the simulator, whose attackers don't try out blocks.
