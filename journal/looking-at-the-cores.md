@@ -31,7 +31,7 @@ None of this has been timed by itself on real machines.
 ## The jam
 
 Simulated: 600 validators with 220 relays on 30 computers, which are 40% busy at rest, for 20 s of trouble. In one case a fifth of stake equivocates. In the other it forges and floods, while 12% returns on old disks.
-All rows have a prototype's bans, and no nods. Each figure is one run, and near the limit small things decide.
+This table's rows have a prototype's bans, and no nods. Each figure is one run, and near the limit small things decide.
 
 | The worst wait | Equivocation | A return among forgers |
 |---|---|---|
@@ -45,6 +45,18 @@ All rows have a prototype's bans, and no nods. Each figure is one run, and near 
 | **After 800 ms, under a third idle** | **7.6 s** | **15.3 s** |
 
 We chose 800 ms although 600 did better in one case, since faulty collectors can make any round last 640 ms.
+
+With the real bans and nods, which shed liars more slowly than the prototype's, we played both again. These are one run each too.
+
+| The worst wait, and the rows open at the end | Equivocation | A return among forgers |
+|---|---|---|
+| Without stand-ins and the look at the cores | 19.7 s, and 3,917 | over 18 s, and 3,808 |
+| With them | 15.8 s, and 2,943 | 13.1 s, and 1,664 |
+
+**So that stand-in still has late rows.** Under equivocation honest relays' votes, questions and certificates were then a sixth of all packets. Half were liars' votes, and a tenth their handshakes.
+
+At full size, with these changes and all the others of that day, the crowded day's worst wait went from 65 s to 25 s, on quicker processors. We can't say what part is ours.
+Under equivocation signatures were then about 15% of a relay's validator, and handshakes over a quarter. Faulty leaves made many of those, probably since each draws a new uplink whenever one bans it.
 
 **A wrong guess.** We thought that rivals were the cause, and held them back for longer. That gained nothing: the repeats, the wakings and the rolls of a slow height cost as much, and only the crowded waits put off all of them.
 
