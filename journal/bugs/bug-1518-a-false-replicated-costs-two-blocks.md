@@ -8,6 +8,6 @@ Found by a model-run study of runs with 2,000 validators on 122 machines of two 
 
 **Fix.** While a miss would cost two blocks, or once a liar has been caught, [a word is seconded](../seconders.md) by up to three more relays in turn. A relay is caught if a block missed its copy and a later relay lacked it, and is then left alone for ten minutes.
 
-**Cost.** None on a calm day. Under censorship desks send each row up to four times, and relays send about 4% more.
+**Cost.** None on a calm day. Under censorship desks send each row up to four times, and relays send 4 to 22% more bytes.
 
 **Tests.** `TestALiarCostsOneBlockThoughBlocksTakeNearlyTheirInterval`, `TestNoRowIsLateBehindLiarsHoweverBusyItsMember` and `TestARelayThatWasCaughtIsLeftAloneForMinutes`.
