@@ -1,1 +1,71 @@
-# Seconders
+# Seconding a relay's word
+
+**The problem** is [bug 1518](bugs/bug-1518-a-false-replicated-costs-two-blocks.md). A client took one relay's "replicated" until a block disproved it, and then the next relay's. Each liar cost a block, or two if blocks were slow.
+
+A copy of what is replicated costs one relay about 5 µs a row, where the batch costs each of hundreds 13. So copies are cheap, as long as they make no second batch.
+
+## Options
+
+| | |
+|---|---|
+| For 30 s after any miss, two more copies at once | The study's trial. It had 0 or 1 late rows, for 28% more bytes. Both copies are batched if the first relay lied, an honest miss sets it off too, and it hides the liars, who go on getting first copies |
+| Ask other relays whether they have the envelope's hash | Not built. It would cost a few bytes, and could be always on, so that even the first lie cost nothing. It needs a new request in the API |
+| Doubt a word that comes too soon to be true | Not built. It would catch our own liars, and no liar that waits 200 ms |
+| **Copies in turn, while a lie would be dear or a liar has been caught** | Kept: `client/word.go` |
+
+A seconder's answer is evidence too. If it takes a while, the seconder lacked the submission. That alone only moves the desk's home among the batchers, since the seconder may be the liar. With a miss it *catches* the relay. A backlog or a slow proposer gives misses but no lack, so it catches nobody.
+
+## What it gains
+
+*A stand-in on one machine:* 36 validators and six members on two shared cores, at 2,400 rows a second, without AVX-512. Old and new ran in turn. The machine was busy with other work, so the medians are high.
+
+| | | Late rows | Worst wait, s | p99, s | A validator's KB/s |
+|---|---|---|---|---|---|
+| A fifth censors, round trips of 600 ms | Before | 392, 312 | 13.8, 11.7 | 8.6, 8.1 | 134, 130 |
+| | After | 0, 0 | 8.8, 8.9 | 7.5, 6.5 | 149, 153 |
+| 28% censors, 160 ms | Before | 0, 1, 4 | 9.4, 10.2, 10.8 | 5.9, 5.9, 5.6 | 140, 135, 132 |
+| | After | 0, 0, 0 | 8.9, 9.1, 9.7 | 6.5, 6.7, 5.4 | 159, 161, 161 |
+
+So at 160 ms no row was late, but with little to spare, and the p99 was worse in two runs of three.
+
+## What it costs
+
+*Simulated,* with 100 validators, 48 relays and 60 members. Each pair is before and after. The last two columns are what a relay sends each second.
+
+| | Worst wait, s | Copies of a row | Packets | KB |
+|---|---|---|---|---|
+| A calm day | 2.68, 2.68 | 1.00, 1.00 | 62, 62 | 150, 150 |
+| A peak day, at a tenth of the rows, each weighing ten | 3.38, 3.38 | 1.03, 1.03 | 68, 68 | 246, 246 |
+| 30% censors, seed 1 | 7.5, 7.2 | 2.0, 3.9 | 81, 82 | 194, 202 |
+| Seed 2 | 6.6, 5.3 | 1.8, 3.6 | 76, 79 | 185, 204 |
+| Seed 3 | 6.7, 6.7 | 1.7, 3.8 | 75, 77 | 184, 202 |
+
+Nothing is seconded in a stall, or in a busy member's backlog. [There](sending-in-a-stall.md) a row is now sent 1.2 to 1.4 times.
+
+With 20 relays on full cores, a seconder's few percent decide whether a block is lost. These are the worst waits of six seeds, in seconds.
+
+| Seconders for slow blocks | No fault | A quarter more load | Censors | A one-way cut |
+|---|---|---|---|---|
+| The old client | 6.5 to 8.1 | 9.8 to 10.5 | 12.0 to 14.1 | 11.2 to 13.8 |
+| None | 6.5 to 8.1 | 9.7 to 10.5 | 10.8 to 14.1 | 10.8 to 12.5 |
+| One | 6.8 to 8.6 | 9.9 to 10.9 | 10.8 to 14.5 | 10.2 to 11.9 |
+| **One, unless relays are slow to answer** | 6.5 to 8.3 | 9.9 to 10.5 | 10.8 to 14.1 | 10.6 to 13.4 |
+
+We kept the last, since an overload must not feed itself. From 144 relays on there are three seconders even then.
+
+## What we had wrong
+
+- We took the trial's bytes for the price of its copies. Our first version cost 36%, of which 15 were [a relay's bug](bugs/bug-1771-a-slow-block-has-copies-batched-again.md). Most of the rest seemed to be seconders that cut a batch before the first had reached them. To give a new batch a quarter of a block's decision took the cost from about 21% to 12%. Some remains, perhaps because censors also pass no batches on.
+- Two seconders, of which one had to be no batcher, left 309 rows late in one run. A pool has few such relays, so one liar among them is always chosen. Now there are three, and only the last is drawn so.
+- A seconder's copy first put off the block's verdict, as any copy does. Slow liars could then cost another block by speaking in turn.
+- To favour relays whose words were borne out gathered envelopes at fewer relays, and on a slow network 10% more were batched twice. That now counts only after a catch.
+
+## Elsewhere
+
+The TypeScript client takes nobody's word: it adds a node every 0.64 s until it has a receipt. An observer forwards through the Go client, and so has its relays seconded. Its own word is not, since a second observer would have the rows batched again.
+
+## What is left
+
+- While blocks are quick, the first lie still costs a block, or two for an envelope that left at the last call.
+- Bug 299 stays open: on full cores, censors still make rows late.
+- The peak day's slowest 1% are not reached. No relay lies there, and the simulated peak day is the same to the byte.
