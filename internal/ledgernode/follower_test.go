@@ -250,3 +250,17 @@ func TestALedgerNodeStopsACandidateOnlyForARivalThatHasBeenValidated(t *testing.
 		t.Error("it goes on with a block that has lost")
 	}
 }
+
+func TestALedgerNodeThatHasOpenedInAStallExecutesNoCandidateUntilItIsValidated(t *testing.T) {
+	f := newTestFollower(t)
+	config := f.pool.Config
+	config.Final, config.FinalTime, f.now = 2, f.Genesis.Time, f.now.Add(time.Minute)
+	f.pool = mempool.New(config, f.now)
+	candidate := f.child(f.Origin.Block, 1)
+	if reports := f.tell(link.Check{Candidate: candidate}); len(f.branch) > 0 || len(reports) != 1 {
+		t.Errorf("it executes %v, and reports %v", f.branch, reports)
+	}
+	if f.tell(link.Validated{Block: candidate, Favourite: true}); len(f.branch) != 1 {
+		t.Errorf("once that is validated, it executes %v", f.branch)
+	}
+}

@@ -51,7 +51,7 @@ func TestCandidatesThatAreSlowToCheckBeatTheEmergencyBlockAfterASlowClosingBlock
 	}
 }
 
-// Seven of ten relays return, and open their ledgers some seconds apart.
+// Seven of ten relays return, and open their ledgers some seconds apart. The backlog takes two blocks of transfers.
 func TestTheFirstBlockAfterABlackStartCarriesRows(t *testing.T) {
 	testkit.Slow(t)
 	t.Parallel()
@@ -67,7 +67,7 @@ func TestTheFirstBlockAfterABlackStartCarriesRows(t *testing.T) {
 		var before uint64
 		w.play.atZero = func() { w.after(14*time.Second, func() { before = w.judge.highest }) }
 		must.Get(w.play.run())
-		for _, block := range w.finalBlocks(before)[:6] {
+		for _, block := range w.finalBlocks(before)[:4] {
 			if !chain.IsClosing(block.Height) && len(block.Batches) == 0 {
 				t.Errorf("seed %d: after height %d, block %d.%d is empty", seed, before, block.Height, block.Iteration)
 			}

@@ -54,7 +54,7 @@ func (p *Pool) reviewRivals(final *chain.Block) {
 }
 
 // AwaitsChecks reports whether the caller should put off Select, because over a twentieth of what waits would miss the block
-// for lack of a check. A proposal may be a quarter of a timeout late for that, or more just after a start: see warming.go.
+// for lack of a check. A proposal may be a quarter of a timeout late for that, or more if it would be nearly empty: see warming.go.
 func (p *Pool) AwaitsChecks(now time.Time) bool {
 	p.now = now
 	if p.checksAwaitedUntil = p.warmAt(); !p.checksAwaitedUntil.IsZero() {

@@ -50,9 +50,9 @@ type checker struct {
 	gatherUntil time.Time
 	// resumeAt is when to call start again, or zero if the end of a check will do that.
 	resumeAt time.Time
-	// restedAt is when checks were last put off for catching up.
-	restedAt time.Time
-	speed    speedometer
+	// restedAt is when checks were last put off for catching up. busySince is when there last were none to do.
+	restedAt, busySince time.Time
+	speed               speedometer
 	// timedUpTo is the time up to which checking has been counted in speed.
 	timedUpTo time.Time
 }
@@ -69,6 +69,9 @@ type check struct {
 }
 
 func (c *checker) add(h *heldBatch, depth int) {
+	if c.uncheckedLoad() == 0 {
+		c.busySince = c.now
+	}
 	if len(c.waiting) == 0 {
 		c.gatherUntil = c.now.Add(gathering)
 	}
@@ -76,6 +79,11 @@ func (c *checker) add(h *heldBatch, depth int) {
 }
 
 func (c *checker) uncheckedLoad() int { return c.waitingLoad + c.verifyingLoad }
+
+// hasLaggedFor reports whether batches have been queueing for so long without a break.
+func (c *checker) hasLaggedFor(length time.Duration) bool {
+	return c.uncheckedLoad() > 0 && c.now.Sub(c.busySince) > length
+}
 
 // drop forgets the batches that doomed picks, among those whose checks have not begun.
 func (c *checker) drop(doomed func(*heldBatch) bool) {

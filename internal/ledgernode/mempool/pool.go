@@ -24,7 +24,7 @@
 //	listings, canvass     mending gaps, and making sure that the proposer has none
 //	selection             choosing a block's batches, and refusing a candidate that leaves desks waiting
 //	advance               naming batches that the proposer has yet to check
-//	warming               proposing nothing just after a start, or after catching up
+//	warming               proposing no empty block while much waits to be checked
 //	blocks, dating        answering consensus about a block's contents
 //	fetch, repeats        asking for the batches that a block names
 //	requests, serve       asking, and answering within a rate: see outflow

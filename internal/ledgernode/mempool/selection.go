@@ -38,7 +38,7 @@ func (p *Pool) Select(now time.Time, branch []*chain.Block) (digests []chain.Has
 
 // bulkRoom is how much a block takes from the bulk lanes.
 func (p *Pool) bulkRoom() int {
-	if p.hasOpenedInStall() {
+	if p.HasOpenedInStall() {
 		return min(p.window()/2, p.limits.block/firstShare)
 	}
 	return p.stretchedWindow(p.overhead.lasting()) / 2
@@ -180,9 +180,6 @@ func (p *Pool) tally(candidate *chain.Block) tally {
 	return t
 }
 
-// A block that has 1/busyShare of the window is busy, and owes the bulk lanes no more.
-const busyShare = 8
-
 // wrongsBulk reports whether a candidate had room for some bulk batches that it leaves out. Only what members have paid for
 // counts as taking up room. A proposer may be four times slower than this relay, and so have a smaller window.
 //
@@ -200,7 +197,7 @@ func (p *Pool) wrongsBulk(candidate *chain.Block, owed []*heldBatch, given tally
 			}
 		}
 	}
-	if paid >= min(p.window()/busyShare, 3*limits.block/8, limits.block-given.express-MaxSize) {
+	if paid >= min(p.window()/8, 3*limits.block/8, limits.block-given.express-MaxSize) {
 		return false
 	}
 	return slices.ContainsFunc(owed, func(h *heldBatch) bool { return d.payFor(h, max(d.oldest(1), p.chain.knownTime), isSpentIn, met) })

@@ -107,3 +107,18 @@ func TestOnlyTheBlockThatEndsAStallIsSmall(t *testing.T) {
 		t.Errorf("blocks have %d batches, and then %d", len(first.Batches), len(second))
 	}
 }
+
+func TestARelayWhoseChecksHaveLongLaggedProposesNoEmptyBlockButAFreshFloodDelaysNone(t *testing.T) {
+	for lag, want := range map[time.Duration]bool{500 * ms: false, 2500 * ms: true} {
+		w := newStalledWorld(t, 4, smallBlocks)
+		n := w.relays[0]
+		w.run(time.Minute)
+		n.busyUntil = w.now.Add(time.Hour)
+		n.pushBulk(w.relays[1], 0, 5)
+		w.run(lag)
+		n.pool.Ratified(w.now, []*chain.Block{{Header: chain.Header{Height: 1}}})
+		if waits := n.pool.AwaitsChecks(w.now); waits != want || n.pool.AwaitsChecks(w.now.Add(mostWarming)) {
+			t.Errorf("after a lag of %v it waits: %t, or it does for too long", lag, waits)
+		}
+	}
+}

@@ -6,9 +6,9 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/machine/timer"
 )
 
-// A relay that has just opened its ledger holds none of what waits, and one that has just caught up has checked none. If it
-// proposed at once, its candidate would be empty, and would beat the full ones, which take time to fetch and check. So it first
-// warms up. To the network that is as if its ledger had taken a little longer, and no candidate has a say in it.
+// A relay that has just opened its ledger holds none of what waits. One that has just caught up has checked none, and one whose
+// checks have long lagged has little left after each block. If such a relay proposed at once, its candidate would be empty, and
+// would beat the full ones, which take time to fetch and check. So it first warms up.
 //
 // It doesn't wait for a whole backlog, nor propose one in a stall. The relays that open last must fetch and check the first block
 // before anything moves, and they can do the rest while that is voted on.
@@ -26,14 +26,18 @@ func (p *Pool) BeginWarming(now time.Time) { p.warmingFrom = now }
 
 // warmAt returns when to look again whether the relay has warmed up, or zero if it has.
 func (p *Pool) warmAt() time.Time {
-	end := p.warmingFrom.Add(leastWarming)
-	switch {
-	case p.chain.knownRound == 0: // The network is new.
-		return time.Time{}
-	case p.lanes.load == 0:
-		end = p.warmingFrom.Add(idleWarming)
-	case p.isShortOfChecks() && p.lanes.load-p.checker.uncheckedLoad() < min(p.window()/busyShare, p.bulkRoom()):
-		end = timer.Later(p.warmingFrom, p.checker.restedAt).Add(mostWarming)
+	var end time.Time
+	coldAt := p.checker.restedAt
+	if p.chain.knownRound > 0 { // Otherwise it has been there since the network began.
+		if end, coldAt = p.warmingFrom.Add(leastWarming), timer.Later(coldAt, p.warmingFrom); p.lanes.load == 0 {
+			end = p.warmingFrom.Add(idleWarming)
+		}
+	}
+	if p.checker.hasLaggedFor(p.limits.interval) {
+		coldAt = timer.Later(coldAt, p.chain.tipAt)
+	}
+	if last := coldAt.Add(mostWarming); p.now.Before(last) && p.hasLittleToPropose() {
+		end = timer.Later(end, last)
 	}
 	if !p.now.Before(end) {
 		return time.Time{}
@@ -41,13 +45,23 @@ func (p *Pool) warmAt() time.Time {
 	return timer.Earlier(end, p.now.Add(catchUpPoll))
 }
 
-// hasOpenedInStall reports whether the chain has stood still since before this relay caught up. Nobody refuses a small block then:
+// hasLittleToPropose reports whether this relay could name neither a full block nor half of what waits.
+func (p *Pool) hasLittleToPropose() bool {
+	load := 0
+	for _, h := range p.proposable() {
+		load += h.Load
+	}
+	return load < min(p.bulkRoom(), p.lanes.load/2)
+}
+
+// HasOpenedInStall reports whether the chain has stood still since before this relay caught up. Nobody refuses a small block then:
 // those who saw the stall excuse every ticket, and the others have held nothing for long enough.
-func (p *Pool) hasOpenedInStall() bool {
+func (p *Pool) HasOpenedInStall() bool {
 	dated := p.FinalTime
 	if blocks := p.chain.ratified; len(blocks) > 0 {
 		dated = blocks[len(blocks)-1].Time
 	}
-	return p.chain.knownRound > 0 && !p.chain.tipAt.After(p.warmingFrom) &&
+	// It hears of the old tip at about the time that it has caught up.
+	return p.chain.knownRound > 0 && p.chain.tipAt.Before(p.warmingFrom.Add(leastWarming)) &&
 		p.TrueTime(p.now).Sub(time.UnixMilli(int64(dated))) > stallIntervals*p.limits.interval
 }

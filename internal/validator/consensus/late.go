@@ -15,7 +15,8 @@ import (
 // Request, which would drop them, nor Check for an emergency block. It waits even when it has found them fit, since the
 // ledger nodes that they still need are later than its own.
 //
-// That delays no candidate, and gives none a longer turn: whichever is validated first ends the wait.
+// That delays no candidate, and gives none a longer turn: whichever is validated first ends the wait. Nor can faulty winners use it
+// by keeping the honest ones quiet. Those propose once the wave has lasted as long as it can without it: see hasEnoughRivals.
 
 // isLate reports whether the ledger node has the tip's results, and gave them only after the first iteration's time.
 func (h *height) isLate() bool {

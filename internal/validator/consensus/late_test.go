@@ -3,6 +3,8 @@ package consensus
 import (
 	"testing"
 	"time"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
 )
 
 func TestOnlyALateLedgerNodeHasARelayWaitForCandidatesAndNoneMakesItWaitForLong(t *testing.T) {
@@ -32,5 +34,22 @@ func TestOnlyALateLedgerNodeHasARelayWaitForCandidatesAndNoneMakesItWaitForLong(
 		if waited != test.want {
 			t.Errorf("%s: it waits %v, not %v", name, waited, test.want)
 		}
+	}
+}
+
+func TestFaultyWinnersKeepHonestOnesQuietForNoLongerThanTheyCouldPutOffARequest(t *testing.T) {
+	c := newTestCore(t, aRelay, func(p *genesis.Parameters) { p.RollCall = false })
+	h := c.newHeight(1)
+	h.pacemaker.openNext()
+	for iteration := range uint32(enoughRivals) {
+		h.candidates.insert(&offer{Block: c.block(7 + iteration), chosen: true, fit: true})
+	}
+	for ; !h.advance(true); c.wait(100 * ms) { // It has had no verdict, so it puts off its Request for as long as it may.
+		if !h.hasEnoughRivals() {
+			t.Fatalf("it proposes after %v", c.clock.Now.Sub(h.enteredAt))
+		}
+	}
+	if h.hasEnoughRivals() {
+		t.Error("it still keeps quiet")
 	}
 }
