@@ -60,7 +60,7 @@ Those are two runs each and not three, and the last two rows differ by no more t
 ## What it costs
 
 - If no candidate can win a height whose results were late, its emergency block comes up to 5.1 s later. A validator's word that its clock refuses the candidates ends that wait.
-- **A faulty proposer** gets no longer turn, since nobody waits for its candidate before proposing or voting on another. With the four lowest tickets, faulty winners keep the honest ones quiet, and a late relay would have drawn that out. So every winner proposes once a wave is 6.3 s overdue, which is when one candidate that is never judged could already put off the Request until.
+- **A faulty proposer** gets no longer turn, since nobody waits for its candidate before proposing or voting on another. With the four lowest tickets, faulty winners keep the honest ones quiet, and a late relay would have drawn that out. So a late relay uses its own ticket after 2.1 s regardless. **One case is left.** If faulty relays have the four lowest tickets, as they do in under 1% of waves, and needed relays are over 2.7 s late, and none of those has a ticket, that wave can last up to 6.3 s longer than it could before.
 - A relay that has just started may miss its own turn to propose. One whose checks lag leaves its ticket to others for up to 3 s.
 - After a stall the winner's execution begins one round later. On other days gambling is as it was.
 - If two rivals are both validated, the one that was stopped may win, and is then begun again.
@@ -69,6 +69,7 @@ Those are two runs each and not three, and the last two rows differ by no more t
 
 - **A late relay waited only until 2.1 s after its first fit verdict.** Early relays then ended the wave just before the last needed ones had finished, since relays that are still loading have signed Request already. Worst waits were up to 4 s longer than before.
 - **A late relay requested no later than it could before,** which leaves an attacker nothing by construction. But after a closing block of 6 s that left candidates only 3 s, and the emergency block won again.
+- **Every winner proposed once a wave was 6.3 s overdue,** which would close the case that is left. But a winner can't tell that from a stall, so every stall got a dozen candidates in place of four.
 - **Warming counted from when desks are served.** That is only once the validator votes, so it added a whole second for a ledger that opens quickly, and broke the promise to resume in 5 s where two heights go to a slow clock.
 - **Warming until no candidate's batches were missing** would have let a faulty proposer prolong it.
 - **Late winners leaving rivals a timeout** (argued). Heights after a stall still have 4 to 11 candidates. But whatever keeps a winner quiet for a candidate's sake gives a faulty one that time.

@@ -26,7 +26,7 @@ const enoughRivals = 4
 
 // hasEnoughRivals reports whether so many candidates are fit that the height must be waiting for a slow ledger node. One
 // more would wait for it too, and take a round of votes from its machine. Faulty relays that hold so many of the lowest
-// tickets could use up the wave anyway, but not one that late relays have drawn out.
+// tickets could use up the wave anyway.
 func (t *turns) hasEnoughRivals() bool {
 	fit := 0
 	for _, candidate := range t.candidates {
@@ -34,7 +34,7 @@ func (t *turns) hasEnoughRivals() bool {
 			fit++
 		}
 	}
-	return fit >= enoughRivals && !t.pacemaker.isDrawnOut()
+	return fit >= enoughRivals
 }
 
 // A pause is a time in which nobody proposes. It ends when its wait runs out, or sooner if a candidate is refused.

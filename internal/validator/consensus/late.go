@@ -15,8 +15,8 @@ import (
 // Request, which would drop them, nor Check for an emergency block. It waits even when it has found them fit, since the
 // ledger nodes that they still need are later than its own.
 //
-// That delays no candidate, and gives none a longer turn: whichever is validated first ends the wait. Nor can faulty winners use it
-// by keeping the honest ones quiet. Those propose once the wave has lasted as long as it can without it: see hasEnoughRivals.
+// That delays no candidate, and gives none a longer turn: whichever is validated first ends the wait. Faulty winners could use it only
+// by keeping all the honest ones quiet: see hasWaitedForRivals.
 
 // isLate reports whether the ledger node has the tip's results, and gave them only after the first iteration's time.
 func (h *height) isLate() bool {
@@ -33,6 +33,12 @@ func (h *height) owesCandidatesTime() bool {
 	}
 	// Relays that are still loading sign Request, so a wave can end at any moment. The next has candidates of its own.
 	return !h.clock.Due(timer.Later(h.resultsAt, h.waveBeganAt).Add(h.waits.ShortestRequest())) || slices.ContainsFunc(h.candidates, h.isBacked)
+}
+
+// hasWaitedForRivals reports whether a late relay proposes though it has enough rivals. They may all be faulty, and it is keeping
+// the emergency block from ending their turn.
+func (h *height) hasWaitedForRivals() bool {
+	return h.isLate() && h.clock.Due(h.resultsAt.Add(h.waits.ShortestRequest()))
 }
 
 // tipResultsAt returns when the ledger node gave the tip's results, or zero.

@@ -3,8 +3,6 @@ package consensus
 import (
 	"testing"
 	"time"
-
-	"github.com/tidewater-clearing/tidewater/genesis"
 )
 
 func TestOnlyALateLedgerNodeHasARelayWaitForCandidatesAndNoneMakesItWaitForLong(t *testing.T) {
@@ -37,19 +35,16 @@ func TestOnlyALateLedgerNodeHasARelayWaitForCandidatesAndNoneMakesItWaitForLong(
 	}
 }
 
-func TestFaultyWinnersKeepHonestOnesQuietForNoLongerThanTheyCouldPutOffARequest(t *testing.T) {
-	c := newTestCore(t, aRelay, func(p *genesis.Parameters) { p.RollCall = false })
-	h := c.newHeight(1)
-	h.pacemaker.openNext()
-	for iteration := range uint32(enoughRivals) {
-		h.candidates.insert(&offer{Block: c.block(7 + iteration), chosen: true, fit: true})
-	}
-	for ; !h.advance(true); c.wait(100 * ms) { // It has had no verdict, so it puts off its Request for as long as it may.
-		if !h.hasEnoughRivals() {
-			t.Fatalf("it proposes after %v", c.clock.Now.Sub(h.enteredAt))
+func TestOnlyALateRelayGivesUpOnItsRivalsAndNotAtOnce(t *testing.T) {
+	for results, isLate := range map[time.Duration]bool{0: false, 5000 * ms: true} {
+		c := newTestCore(t, aRelay)
+		h := c.newHeight(1)
+		h.pacemaker.openNext()
+		c.wait(results)
+		h.resultsAt = c.clock.Now
+		atOnce := h.hasWaitedForRivals()
+		if c.wait(c.waits.ShortestRequest()); atOnce || h.hasWaitedForRivals() != isLate {
+			t.Errorf("with results after %v, it gives up at once: %t, and later: %t", results, atOnce, h.hasWaitedForRivals())
 		}
-	}
-	if h.hasEnoughRivals() {
-		t.Error("it still keeps quiet")
 	}
 }
