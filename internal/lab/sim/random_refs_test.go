@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/lab/scenario"
+	"github.com/tidewater-clearing/tidewater/internal/testkit"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
@@ -27,16 +28,19 @@ func TestRandomRefsAreAnsweredInTimeByALedgerThatKeepsFew(t *testing.T) {
 	}
 }
 
-// With the default memory, the same cores keep no row waiting for 7 s.
+// With the default memory, the same cores keep no row waiting for 7 s. One seed may just escape, so it plays several.
 func TestRandomRefsAreOnTimeOnBusyCoresThoughTheLedgerKeepsFew(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	if openbug.Fails(t, 286, "rows are late") {
 		return
 	}
-	play := forgetfulPlay()
-	play.Deployment = Deployment{Computers: 1, Cores: 2, Slowness: 1.5, Spread: 1}
-	play.Costs.Weigh(30)
-	if got := must.Get(play.Run(1)); got.Late > 0 {
-		t.Errorf("%d rows are late, and one waits %v", got.Late, got.Worst)
+	for seed := uint64(1); seed <= 8 && !t.Failed(); seed++ {
+		play := forgetfulPlay()
+		play.Deployment = Deployment{Computers: 1, Cores: 2, Slowness: 1.5, Spread: 1}
+		play.Costs.Weigh(30)
+		if got := must.Get(play.Run(seed)); got.Late > 0 {
+			t.Errorf("with seed %d, %d rows are late, and one waits %v", seed, got.Late, got.Worst)
+		}
 	}
 }
