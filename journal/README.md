@@ -11,6 +11,19 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 |---|---|
 | [testing-release-0.4](testing-release-0.4.md) | What each test found, by rank, and how much of that a fix had caused |
 | [climbs](climbs.md) | A black start, a crowded day and an upgrade at full size: where their time went, and what the cures gained |
+| [transfers-first](transfers-first.md) | A settlement clock that yields to a backlog, with a floor |
+| [a-long-agenda](a-long-agenda.md) | Rows and undoing that cost no more behind a night |
+| [first-blocks](first-blocks.md) | Why the first blocks after a stall were wasted, and stopping a block that has lost |
+| [blocks-by-age](blocks-by-age.md) | Filling blocks oldest first, without favouring a flood |
+| [opening-a-ledger](opening-a-ledger.md) | Where a start's time goes, and what fresh memory costs |
+| [returns-on-full-machines](returns-on-full-machines.md) | Priorities, chores and checkpoints of a relay that returns |
+| [leaves-in-a-change](leaves-in-a-change.md) | What a change of keys costs every validator |
+| [stand-ins](stand-ins.md) | Appeals that grow with the relays, and the longest wait again |
+| [gathering-digests](gathering-digests.md) | Readmission without a packet for each pair of relays |
+| [looking-at-the-cores](looking-at-the-cores.md) | Stretching and shortening waits during a slow round |
+| [seconders](seconders.md) | A second relay's word against censors, and what it costs |
+| [sending-in-a-stall](sending-in-a-stall.md) | What clients send while the chain stands |
+| [slow-votes](slow-votes.md) | A relay's window that spans a slow pair |
 | [recording-version-4](recording-version-4.md) | A recorded network and recorded days, so that no fix changes a released result |
 | [agents-log](agents-log.md) | A log of payments, and bonds that return only on evidence |
 | [close-out-as-a-review](close-out-as-a-review.md) | A close-out on the settlement clock, and a bound on the runs that are discarded |
@@ -1072,8 +1085,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1515](bugs/bug-1515-a-power-cut-leaves-relays-on-standbys.md) | after a power cut, validators choose their standbys, and desks reach nobody | **open** |
 | [1516](bugs/bug-1516-a-slow-block-makes-twins-replace-each-other.md) | one slow block makes twins replace each other again and again | **open** |
 | [1517](bugs/bug-1517-the-chain-stalls-beside-a-ready-standby.md) | the chain stalls beside a ready standby | **open** |
-| [1518](bugs/bug-1518-a-false-replicated-costs-two-blocks.md) | a censor that says "replicated" costs a row two blocks | **open** |
-| [1519](bugs/bug-1519-a-start-starves-on-a-full-machine.md) | a start starves on a full machine, and a starved node gives up its checkpoint | **open** |
+| [1518](bugs/bug-1518-a-false-replicated-costs-two-blocks.md) | a censor that says "replicated" costs a row two blocks | mended |
+| [1519](bugs/bug-1519-a-start-starves-on-a-full-machine.md) | a start starves on a full machine, and a starved node gives up its checkpoint | mended |
 | [1520](bugs/bug-1520-repair-has-no-bound-in-time.md) | repair has no bound in time, and a gap hides all below it | **open** |
 | [1521](bugs/bug-1521-a-rolled-back-relay-proposes-twice.md) | a relay that is rolled back in a stall proposes twice, though its peers remember | **open** |
 | [1522](bugs/bug-1522-one-parallel-iteration-is-late.md) | with no sequential iteration and one parallel one, transfers are late | **open** |
@@ -1081,7 +1094,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1524](bugs/bug-1524-an-observer-grows-through-a-stall.md) | an observer grows through a stall, with each repeat | **open** |
 | [1525](bugs/bug-1525-slow-disks-are-called-wrong-clocks.md) | slow disks are reported as wrong clocks | **open** |
 | [1526](bugs/bug-1526-a-used-quota-is-missed.md) | a used-up quota of cores is missed where `cpuacct` is mounted apart | **open** |
-| [1527](bugs/bug-1527-the-audit-misses-a-relays-votes.md) | the audit misses the votes of a relay whose ledger node is behind | **open** |
+| [1527](bugs/bug-1527-the-audit-misses-a-relays-votes.md) | the audit misses the votes of a relay whose ledger node is behind | mended |
 | [1528](bugs/bug-1528-a-black-start-with-a-night-takes-85-seconds.md) | a black start leaves 835,000 rows late, and the worst waits 85 s | **open** |
 | [1529](bugs/bug-1529-liars-packets-fill-crowded-machines.md) | with 490 relays and a fifth of stake misbehaving, 192,000 rows are late | **open** |
 | [1530](bugs/bug-1530-relays-return-slowly-in-an-upgrade.md) | in a rolling upgrade, relays take up to 55 s to return | **open** |
@@ -1094,7 +1107,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1546](bugs/bug-1546-a-killed-gateway-rejects-a-timely-link.md) | a killed gateway rejects a link that came in time | mended |
 | [1547](bugs/bug-1547-a-repeat-failed-like-a-refusal-without-the-agent.md) | with the agent down, a repeat failed like a refusal | mended |
 | [1548](bugs/bug-1548-open-links-slow-the-whole-gateway.md) | open linked trades slow the whole gateway | mended |
-| [1549](bugs/bug-1549-remarks-swallow-a-line-or-an-amount.md) | a column of remarks swallows a line, or most of an amount | **open** |
+| [1549](bugs/bug-1549-remarks-swallow-a-line-or-an-amount.md) | a column of remarks swallows a line, or most of an amount | mended |
 | [1550](bugs/bug-1550-an-allegement-gives-a-date-that-its-side-lacks.md) | an allegement gives a settlement date that its side lacks | mended |
 | [1551](bugs/bug-1551-a-check-passes-a-bucket-that-cannot-be-restored.md) | `bucket check` passed a bucket that could not be restored | mended |
 | [1552](bugs/bug-1552-restart-lost-forgets-an-earlier-restart.md) | after two restarts, `restart lost` vouched for heights that the first had undone | mended |
@@ -1135,26 +1148,29 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1587](bugs/bug-1587-lost-signatures-keep-archives-repairing.md) | archives stay `repairing` for good if every copy of a block's signatures is lost | **open** |
 | [1588](bugs/bug-1588-void-needs-the-whole-history.md) | `void` needs the member's whole history | **open** |
 | [1589](bugs/bug-1589-a-doubted-unit-lets-a-contradictory-request-through.md) | a doubted unit let a contradictory request through | mended |
-| [1590](bugs/bug-1590-the-gateway-signs-an-earlier-release-after-a-link-has-failed.md) | the gateway signs an earlier release after a link has failed | **open** |
+| [1590](bugs/bug-1590-the-gateway-signs-an-earlier-release-after-a-link-has-failed.md) | the gateway signs an earlier release after a link has failed | mended |
 | [1591](bugs/bug-1591-a-release-to-send-later-never-lifts-a-failed-links-hold.md) | a release to send later never lifts a failed link's hold | **open** |
 | [1592](bugs/bug-1592-the-gateway-takes-a-respelt-message-id.md) | the gateway took a respelt BizMsgIdr or CmonId | mended |
 | [1593](bugs/bug-1593-a-rejection-that-names-two-orders.md) | a rejection that named two orders returned the bonds | mended |
 | [1594](bugs/bug-1594-a-live-backup-sent-orders-again.md) | folders from a live backup sent orders again | **open** |
-| [1595](bugs/bug-1595-a-restart-approves-a-dropped-relay-again.md) | a restart from a backup approves a dropped relay again | **open** |
+| [1595](bugs/bug-1595-a-restart-approves-a-dropped-relay-again.md) | a restart from a backup approves a dropped relay again | mended |
 | [1596](bugs/bug-1596-a-hold-waits-behind-rationed-payments.md) | a rationed member's hold came too late, and its deliveries miss the cut-off | **open** |
 | [1597](bugs/bug-1597-a-new-suspension-passed-for-a-repeat.md) | a new suspension passed for a repeat | mended |
 | [1598](bugs/bug-1598-the-advice-for-a-repeated-cancel-was-refused.md) | the advice for a repeated `cancel` was refused | mended |
-| [1599](bugs/bug-1599-void-lines-of-a-second-key.md) | a second key's `VOID` line passes a joint trade | **open** |
+| [1599](bugs/bug-1599-void-lines-of-a-second-key.md) | a second key's `VOID` line passes a joint trade | mended |
 | [1610](bugs/bug-1610-a-transfer-did-not-wait-for-a-held-lock.md) | in a backlog, a transfer was refused for lack of the bonds that a held lock was to deliver | mended |
 | [1650](bugs/bug-1650-a-restored-archive-has-part-of-a-volume.md) | a restored archive could not serve the blocks of its last volume | mended |
 | [1710](bugs/bug-1710-a-late-copys-rejection-returned-paid-bonds.md) | a late copy's rejection returned paid bonds | mended |
 | [1711](bugs/bug-1711-a-snapshot-and-a-restart-pay-twice.md) | an agent that is restored from its volume's snapshot can pay twice | **open** |
-| [1712](bugs/bug-1712-a-forgotten-second-order.md) | with the log and the folders both lost, the first order's rejection counts | **open** |
-| [1730](bugs/bug-1730-a-limited-users-void-passes-a-withheld-trade.md) | a limited user's `void` passes a trade that is withheld from her | **open** |
+| [1712](bugs/bug-1712-a-forgotten-second-order.md) | with the log and the folders both lost, the first order's rejection counts | mended |
+| [1730](bugs/bug-1730-a-limited-users-void-passes-a-withheld-trade.md) | a limited user's `void` passes a trade that is withheld from her | mended |
 | [1731](bugs/bug-1731-a-cancelled-sweep-was-not-renewed.md) | given an export, the renewal left out a cancelled or held sweep | mended |
 | [1732](bugs/bug-1732-a-caution-had-a-trade-paid-twice.md) | a caution told a desk to instruct anew a trade that then settled again | mended |
 | [1733](bugs/bug-1733-a-renewal-named-a-ref-twice.md) | after a second restart, a renewal named a ref twice | mended |
 | [1734](bugs/bug-1734-a-repeat-gave-up-in-a-backlog.md) | a repeat gave up in a backlog, though its caller still waited | mended |
+| [1770](bugs/bug-1770-one-retry-has-its-envelope-sent-again-and-again.md) | one retry has its whole envelope sent again and again | mended |
+| [1771](bugs/bug-1771-a-slow-block-has-copies-batched-again.md) | a slow block has copies batched again | mended |
+| [1772](bugs/bug-1772-slow-votes-turn-desks-away.md) | slow votes turn desks away | mended |
 
 | What no design can mend | |
 |---|---|
