@@ -54,8 +54,9 @@ The gain is small there, since those relays are busy with checks whichever block
 | With late relays' wait, warming and stopping | 3.7 s | 15.9 s | 24.3 s | not counted |
 | With that, cheap undoing and quick loading, in turn: without this page | 3.4, 11.2 s | 10.2, 11.2 s | 20.0, 19.3 s | 2.4, 1.2 s |
 | With its first version, which still gambled after a stall | 4.6, 6.8 s | 9.8, 13.3 s | 13.1, 18.8 s | 2.3, 3.0 s |
+| With the final code, one run, on a later commit | 3.2 s | 8.3 s | 11.2 s | 0.8 s |
 
-Those are two runs each and not three, and the last two rows differ by no more than the machine's noise. Once undoing is cheap and the clock yields, an empty pair costs the stand-in little. What the traces do show is that no first block was empty, against two of three, and that none went to the emergency block. The time on losers that was left was partly in blocks that begin a night, which can't be stopped for 1.4 s. That is why nothing is now executed on a gamble after a stall. We did not time that rule.
+The builds that ran in turn had two runs each and not three, and differ by no more than the machine's noise. Once undoing is cheap and the clock yields, an empty pair costs the stand-in little. What the traces do show is that no first block was empty, against two of three, and that none went to the emergency block. The time on losers that was left was partly in blocks that begin a night, which can't be stopped for 1.4 s. That is why nothing is now executed on a gamble after a stall. We did not time that rule alone.
 
 ## What it costs
 
@@ -79,4 +80,4 @@ Those are two runs each and not three, and the last two rows differ by no more t
 
 - Beginning a night takes 1.4 to 2.5 s in the stand-in, however small the block.
 - A proposer sizes a block by its own speed. At full size, quick relays proposed 180,000 rows that took the chain 12 s. A smaller block would be refused by other quick relays as censorship, so both rules would have to go by the chain's speed.
-- On the crowded day at full size no emergency block won. Its slow heights were slow in every round of votes, so this page does little for it.
+- On the crowded day at full size no emergency block won. Its slow heights were slow in every round of votes, so this page does little for it. A loser there still cost a crowded ledger node up to 3 s, mostly when it had found a ticket fit before the first proposer's candidate. Not to gamble while a lower candidate is being fetched would spare that, but a faulty first proposer would gain a round.
