@@ -110,6 +110,9 @@ func (e *Engine) carryOut(now time.Time, effects overlay.Effects) {
 	for _, offence := range effects.Offences {
 		e.shed(now, offence.Peer, offence.Reason)
 	}
+	for _, stranger := range effects.HangUps {
+		e.config.Transport.HangUp(stranger)
+	}
 	for _, proof := range effects.Evidence {
 		e.keepEvidence(now, proof)
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/p2p/health"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain/chaintest"
@@ -98,5 +99,33 @@ func TestEveryPeerThatIsShedIsAccusedInTheEnd(t *testing.T) {
 	}
 	if accused.Len() != liars {
 		t.Errorf("%d of %d are accused", accused.Len(), liars)
+	}
+}
+
+func TestAStrangerThatVotesWithoutAGreetingIsHungUpOn(t *testing.T) {
+	const relays, leaves = 64, 100
+	network := chaintest.New(t, append(slices.Repeat([]uint64{1000}, relays), slices.Repeat([]uint64{1}, leaves)...), func(file *genesis.File) {
+		file.Parameters.MinimumRelays = relays
+	})
+	now := time.UnixMilli(int64(network.Genesis.Time))
+	config := Config{Config: consensus.Config{History: network.History, Keyring: network.Keyring}, Health: new(health.View)}
+	config.DrawWith = func(leaf stake.Index) entitlement.Draw { return entitlement.Draw(leaf) * 0x9e3779b97f4a7c15 }
+	s, strangers := screening{New(config, now), network, now}, 0
+	for leaf := stake.Index(relays); leaf < relays+leaves; leaf++ {
+		greets := leaf%2 == 0
+		if greets {
+			s.Receive(now, leaf, &Sync{Leaf: true})
+		}
+		hungUp := slices.Contains(s.ratify(leaf, leaf, 1, 1).HangUps, leaf)
+		isStranger := !s.subscribers.has(leaf) && !s.relay.room.mayInsist(leaf)
+		if hungUp != (isStranger && !greets) {
+			t.Errorf("leaf %d greets: %t, is a stranger: %t, and is hung up on: %t", leaf, greets, isStranger, hungUp)
+		}
+		if isStranger {
+			strangers++
+		}
+	}
+	if strangers < leaves/4 {
+		t.Errorf("only %d are strangers", strangers)
 	}
 }

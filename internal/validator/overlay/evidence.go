@@ -13,7 +13,8 @@ import (
 // a true accusation.
 
 // maxAccusations bounds the suspects that are accused at one height. Further suspects wait for the next.
-const maxAccusations = 8
+// Each costs two pairings just as the height opens, so a relay that shares its cores accuses only crowdedAccusations.
+const maxAccusations, crowdedAccusations = 8, 1
 
 // An accuser looks for evidence in a relay's tallies.
 type accuser struct {
@@ -65,7 +66,7 @@ func (a *accuser) findSuspect(t *tally) (suspect stake.Index, rival *tally, foun
 
 // seekEvidence checks the suspects' votes, and rests after each that is false.
 func (a *accuser) seekEvidence() {
-	for a.accusations < maxAccusations {
+	for a.accusations < crowdedAccusations || a.accusations < maxAccusations && !a.waits.SharesCores() {
 		place := slices.IndexFunc(a.tallies.all, func(t *tally) bool { return t.suspect })
 		if place < 0 && len(a.unchecked) == 0 || !a.tallies.mayCheckLeaves() {
 			return

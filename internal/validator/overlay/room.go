@@ -53,19 +53,35 @@ type room struct {
 	turnedAway []stake.Index
 	recallAt   time.Time
 	strays     quota.Buckets
+	// greetedAt is when each leaf that is not served last sent a Sync.
+	greetedAt map[stake.Index]time.Time
 }
 
 // ignore takes a message from a leaf that is not served. A stranger that keeps voting here is banned. To leave its link unread
 // would not do: the kernel still takes a minute's worth of votes, and 400 faulty leaves can send each relay 2,000 a second.
 // A vote under other tables doesn't count, since one of the two may not know who the relays are. Nor does an old one, or
 // any while the height is overdue: an honest leaf that is stuck brings the same votes to every relay that it tries.
+//
+// But it brings them with a greeting. One that votes without is hung up on, overdue or not. That accuses it of nothing,
+// and tells an honest one that it is not served. A faulty one must then wait among the guests for another handshake.
 func (r *room) ignore(leaf stake.Index, message Message) {
-	votes, areVotes := message.(*Votes)
-	if !areVotes || r.resends.count > 0 || !r.isTimely(votes.Statement) {
+	if !r.core.IsValidator(leaf) {
 		return
 	}
-	if r.core.IsValidator(leaf) && votes.Statement.Electorate == r.network().Electorate && r.strays.Charge(leaf, 0, strayQuota, r.moment()) > 0 && !r.mayInsist(leaf) {
+	if _, greets := message.(*Sync); greets {
+		r.greetedAt[leaf] = r.clock.Now
+	}
+	votes, areVotes := message.(*Votes)
+	if !areVotes || !r.isTimely(votes.Statement) || votes.Statement.Electorate != r.network().Electorate {
+		return
+	}
+	isUninvited := r.clock.Now.Sub(r.greetedAt[leaf]) > r.waits.KeepAlive()
+	switch keepsVoting := r.resends.count == 0 && r.strays.Charge(leaf, 0, strayQuota, r.moment()) > 0; {
+	case !keepsVoting && !isUninvited || r.mayInsist(leaf):
+	case keepsVoting:
 		r.ban(leaf, "it keeps voting at a relay that does not serve it")
+	default:
+		r.effects.HangUps = append(r.effects.HangUps, leaf)
 	}
 }
 
