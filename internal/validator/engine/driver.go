@@ -176,6 +176,9 @@ func (e *Engine) noteStatus(now time.Time, status overlay.Status) {
 			e.steps.Note(status.Ratified, timeline.Opened, before.Opening)
 		}
 	}
+	if status.Ratified > before.Ratified && e.router.SharesCores() {
+		e.shedding.noteSlowStep(now)
+	}
 	if status.Stalled && !before.Stalled {
 		c.Log.Warn("stalled: no quorum", "height", status.Ratified+1)
 	} else if before.Stalled && !status.Stalled {

@@ -14,21 +14,32 @@ const (
 	recallAfter = 2 * time.Second
 	// usualInterval is the least that counts as the time between blocks, since full machines stretch shorter ones to that.
 	usualInterval = 2 * time.Second
+	// On shared cores a ratified height puts the recall off by stepTime, until slowestPair after the last final block.
+	stepTime, slowestPair = 3500 * time.Millisecond, 10 * time.Second
 	// recallGap is how often the shed peers are recalled while the chain stands.
 	recallGap = 500 * time.Millisecond
 )
 
 // A peer that has been shed stays out only while the chain moves without it. It may have been repaired, and nobody can
 // tell. So once a final block is recallAfter late, all are let back in, but for those that offended in the last 7 s.
+//
+// But on full machines blocks are late because of such peers, and each recall would begin that again. There a height that
+// is ratified shows for a while that a quorum can do without them.
 type shedding struct {
 	// recallAt is when to recall them, unless a block becomes final first. From lastsUntil on, there are none.
 	recallAt, lastsUntil time.Time
+	finalAt              time.Time
 }
 
 func (s *shedding) noteShed(now time.Time) { s.lastsUntil = now.Add(peer.ShedTime) }
 
 func (s *shedding) noteFinal(now time.Time, interval time.Duration) {
-	s.recallAt = now.Add(max(interval, usualInterval) + recallAfter)
+	s.finalAt, s.recallAt = now, now.Add(max(interval, usualInterval)+recallAfter)
+}
+
+// noteSlowStep is for a height that has been ratified while this validator shares its cores.
+func (s *shedding) noteSlowStep(now time.Time) {
+	s.recallAt = timer.Later(s.recallAt, timer.Earlier(now.Add(stepTime), s.finalAt.Add(slowestPair)))
 }
 
 // isDue reports whether to recall the shed peers now.
