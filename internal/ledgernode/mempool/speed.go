@@ -102,5 +102,6 @@ func (p *Pool) memoryWindow() int {
 // intakeWindow bounds what this relay takes from desks. What it proposes doesn't go by its memory: it must hold what others
 // have taken anyway, and they would refuse a block that left that out.
 func (p *Pool) intakeWindow() int {
-	return min(p.stretchedWindow(p.overhead.latest(p.overdue())), p.memoryWindow())
+	unexplained := p.overdue() - p.checker.speed.timeFor(p.lanes.load) // A candidate may be waiting for just those checks.
+	return min(p.stretchedWindow(p.overhead.latest(unexplained)), p.memoryWindow())
 }
