@@ -50,6 +50,8 @@ type gathering struct {
 	checks int
 	// isOvertaken says that another of its sender's has left full. This one may never fill, so it waits for no backlog after that.
 	isOvertaken bool
+	// hasHolds says that some of its items may go ahead, should it have to wait behind a backlog.
+	hasHolds bool
 }
 
 // isGivenUp reports, once in each contextCheck, whether a caller has given up. That is answered as the gathering is sealed.
@@ -75,16 +77,15 @@ func (c *Client) gather(it *item, via route) {
 	if c.heldUp[it.sender] > 0 {
 		via = route{}
 	}
-	// Whether an envelope will find room is not known until it has been sealed, so a hold is kept apart even before any backlog.
 	it.goesAhead = it.goesAhead || it.isHold && !c.overtaking.isPending(it.subject, c.queue, c.now())
-	at := platform{it.sender, via, it.envelope != nil, it.goesAhead}
+	at := platform{it.sender, via, it.envelope != nil, it.goesAhead && c.heldUp[it.sender] > 0}
 	g := c.gatherings[at]
 	if g == nil {
 		g = &gathering{platform: at, beganAt: c.now()}
 		c.gatherings[at], c.overtaking.unsealed = g, append(c.overtaking.unsealed, g)
 		c.departAfter(c.gatherTime(at, g.beganAt), g)
 	}
-	g.items = append(g.items, it)
+	g.items, g.hasHolds = append(g.items, it), g.hasHolds || it.goesAhead
 	c.overtaking.noteGathered(g, it)
 	if size := len(g.items); size == maxSubmissionItems || size%largeEnvelope == 0 && !c.backlogged && c.heldUp[g.sender] == 0 && c.now().Sub(g.beganAt) >= largeTime {
 		delete(c.gatherings, at)
@@ -125,6 +126,9 @@ func (c *Client) depart(g *gathering) {
 	isBehindBacklog := c.now().Sub(g.beganAt) < c.heldUp[g.sender] && !g.ahead && !g.isOvertaken && !g.isGivenUp(c.now())
 	isStalled := c.now().Sub(g.beganAt) < c.cadence.stall(c.now()) && c.senders[g.sender] > 0
 	if c.gatherings[g.platform] == g && (isBehindBacklog || isStalled || c.awaitsItsTurn(g, c.now())) {
+		if isBehindBacklog {
+			c.takeHoldsFromGathering(g)
+		}
 		c.departAfter(reviewInterval, g)
 		c.mutex.Unlock()
 		return

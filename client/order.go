@@ -22,7 +22,7 @@ type order struct {
 	fixed bool
 	// gathered says that it was submitted with SignWith. wasRegathered says that it has been gathered again: see regather.
 	gathered, wasRegathered bool
-	// isHold says that it is a hold, and goesAhead that it passes its sender's backlog: see overtaking.go.
+	// isHold says that it is a hold, and goesAhead that it may pass its sender's backlog: see overtaking.go.
 	isHold, goesAhead bool
 	// subject is the hash of its target's ref, or else of its own.
 	subject uint64

@@ -7,6 +7,9 @@ import (
 
 // Relays don't ration holds, and a hold that waited behind its sender's backlog could come after its trade had settled. So it
 // goes ahead, in an envelope of holds alone. But it never passes its own trade, or an earlier request about that.
+//
+// Two envelopes may arrive in either order. So until there is a backlog a hold stays with the rows around it, and is taken out
+// only if they turn out to be held up.
 
 // subjectsLife is for how long the set of subjects is used, so that a file of holds doesn't search the backlog for each row.
 const subjectsLife = time.Second
@@ -62,5 +65,49 @@ func (o *overtaking) isPending(subject uint64, queue []*submission, now time.Tim
 
 // overtakes reports whether a submission has only holds that go ahead, and few enough to be express.
 func (s *submission) overtakes() bool {
-	return len(s.items) < quietLimit && !slices.ContainsFunc(s.items, func(it *item) bool { return !it.goesAhead })
+	return len(s.items) < quietLimit && !slices.ContainsFunc(s.items, staysInLine)
+}
+
+func staysInLine(it *item) bool { return !it.goesAhead }
+
+// takeHoldsFromGathering sends ahead the holds that were gathered just before their sender was held up.
+func (c *Client) takeHoldsFromGathering(g *gathering) {
+	if !g.hasHolds {
+		return
+	}
+	items := g.items
+	g.items, g.hasHolds = nil, false
+	for _, it := range items {
+		if it.goesAhead {
+			c.gather(it, g.route)
+		} else {
+			g.items = append(g.items, it)
+		}
+	}
+	if len(g.items) == 0 {
+		c.gatherings.end(g)
+		c.overtaking.noteSealed(g, c.now())
+	}
+}
+
+// takeHoldsFromEnvelopes sends ahead the holds whose submissions have found no room. A shared envelope keeps its copy, so the rows
+// behind a hold there still can't come before it. Whichever copy comes second is a repeat, and does nothing.
+func (c *Client) takeHoldsFromEnvelopes() {
+	for _, s := range c.queue {
+		if !s.foundNoRoom || s.isReplicated || s.holdsAreOut {
+			continue
+		}
+		if s.holdsAreOut = true; !slices.ContainsFunc(s.items, staysInLine) {
+			continue
+		}
+		for _, it := range s.items {
+			switch {
+			case !it.goesAhead || it.answered.Load() || it.steppedAt != 0:
+			case it.envelope.count == 1:
+				c.gather(c.takeOut(s, it), s.route)
+			case !it.fixed:
+				c.signAgain(s, it)
+			}
+		}
+	}
 }

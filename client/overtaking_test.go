@@ -51,24 +51,63 @@ func TestAHoldPassesItsSendersBacklogButNothingAboutItsOwnTrade(t *testing.T) {
 	}
 }
 
-// Bug 1596. The payment's envelope may be the first that finds no room.
-func TestAHoldIsNotSealedWithItsSendersPayments(t *testing.T) {
+// sendAroundAHold submits a payment, a hold, and the hold's release. tick lets a second pass.
+func sendAroundAHold(t *testing.T, sign SubmitOption) (c *Client, tick func()) {
 	c, now := offlineClient(), time.UnixMilli(1_800_000_000_000)
 	var timers []func()
 	c.ctx, c.simulation = t.Context(), &Simulation{Now: func() time.Time { return now }, After: func(_ time.Duration, do func()) { timers = append(timers, do) }}
 	c.network, c.backlogged = c.table.network, true
 	pay := instruction.Instruction{Kind: instruction.Pay, Ref: "P", From: instruction.Account{Member: 1, ID: "0"}, To: instruction.Account{Member: 2, ID: "0"}, Currency: "EUR", Amount: 1}
-	for _, in := range []instruction.Instruction{pay, {Kind: instruction.Hold, By: 1, Ref: "H", Target: "T"}} {
-		must.Succeed(t, c.Submit(t.Context(), &in, func(*receipt.Ending, error) {}, SignWith(payer)))
+	for _, in := range []instruction.Instruction{pay, {Kind: instruction.Hold, By: 1, Ref: "H", Target: "T"}, {Kind: instruction.Release, By: 1, Ref: "R", Target: "T"}} {
+		must.Succeed(t, c.Submit(t.Context(), &in, func(*receipt.Ending, error) {}, sign))
 	}
-	for range 3 {
+	return c, func() {
 		due := timers
 		timers, now = nil, now.Add(time.Second)
 		for _, do := range due {
 			do()
 		}
 	}
-	if len(c.queue) != 2 {
-		t.Errorf("they have left in %d submissions", len(c.queue))
+}
+
+func refsInQueue(c *Client) (refs string) {
+	for _, s := range c.queue {
+		for _, it := range s.items {
+			refs += it.instruction().Ref
+		}
+		refs += ";"
+	}
+	return refs
+}
+
+// Bug 1775.
+func TestWithoutABacklogAHoldStaysWithTheRowsAroundIt(t *testing.T) {
+	c, tick := sendAroundAHold(t, SignWith(payer))
+	for range 3 {
+		tick()
+	}
+	if refs := refsInQueue(c); refs != "PHR;" {
+		t.Errorf("they have left as %s", refs)
+	}
+}
+
+// Bug 1596. The ration may begin while they are gathered, or with their own envelope.
+func TestAHoldIsNotSealedWithItsSendersPayments(t *testing.T) {
+	for _, sign := range []SubmitOption{SignWith(payer), SignAlone(payer)} {
+		for isSealed, want := range map[bool]string{false: "H;", true: "PHR;H;"} {
+			c, tick := sendAroundAHold(t, sign)
+			if c.senders.count(1, quietLimit); isSealed {
+				tick()
+				c.queue[0].foundNoRoom = true
+			}
+			for range 4 {
+				c.heldUp[1] = math.MaxInt64
+				c.takeHoldsFromEnvelopes()
+				tick()
+			}
+			if refs := refsInQueue(c); refs != want || !c.queue[len(c.queue)-1].express {
+				t.Errorf("sealed %t: they have left as %s", isSealed, refs)
+			}
+		}
 	}
 }

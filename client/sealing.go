@@ -175,12 +175,19 @@ func (c *Client) draftsOf(items []*item) (_ []instruction.Draft, latest int64) {
 
 // signAgain moves an outstanding item, whose keys the client has, to a new envelope. It returns the item's successor.
 func (c *Client) signAgain(s *submission, it *item) *item {
-	in, next := it.instruction(), it.successor()
-	it.answered.Store(true) // It stays, so that the others keep their indexes.
-	it.leaveTail()
-	c.leaveQueue(s, it)
+	in := it.instruction()
+	next := c.takeOut(s, it)
 	in.Signatures, next.envelope, next.body = nil, nil, nil
 	next.draft = instruction.Draft{Instruction: &in, Signers: it.signers}
 	c.gather(next, s.route)
+	return next
+}
+
+// takeOut ends a submission's care of an outstanding item, and returns the item's successor.
+func (c *Client) takeOut(s *submission, it *item) *item {
+	next := it.successor()
+	it.answered.Store(true) // It stays, so that the others keep their indexes.
+	it.leaveTail()
+	c.leaveQueue(s, it)
 	return next
 }

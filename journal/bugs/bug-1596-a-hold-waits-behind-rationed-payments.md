@@ -6,13 +6,13 @@
 
 **Cause.** Relays don't ration holds, but the client gathered them with and behind the payments. And a ration goes by member, whatever the accounts.
 
-**Fix, for holds.** A hold leaves at once, in an express envelope of holds alone. It stays in line if its trade, or another request about that, is still on its way. Otherwise it could find no trade, or be undone by an earlier release.
+**Fix, for holds.** While its sender is held up, a hold leaves at once, in an express envelope of holds alone. It stays in line if its trade, or another request about that, is still on its way. Otherwise it could find no trade, or be undone by an earlier release.
 
 In one run of the case the hold then took 0.9 s, and its trade stayed open. The 50 deliveries still missed the cut-off.
 
-At first it did so only while its sender was held up. A later model-run test sent a hold each 50 ms. One to three of 140 came just as the ration began, were sealed with the payments, took 10 to 13 s, and their trades settled.
+At first that was all. A later model-run test sent a hold each 50 ms. One to three of 140 came just as the ration began, were sealed with the payments, took 10 to 13 s, and their trades settled. To seal every hold apart caused [bug 1775](bug-1775-later-rows-overtake-a-hold.md). Now a hold is taken out of a gathering that has to wait, or of an envelope that finds no room.
 
-**Cost.** Holds have signatures of their own. While they come, the client lists the backlog's refs once a second.
+**Cost.** Such holds have signatures of their own. While any holds come, the client lists the backlog's refs once a second.
 
 **Open.** A rationed member's request of over 32 transfers still stays at the desk though none would wait, and can miss a cut-off. So can a smaller one that shares a client with the backlog. Two remedies were weighed, and neither was built. To raise the 32 only moves the limit, and lets a flood through in small requests. To ration by account and asset is right, but the ledger must then tell relays which positions make transfers wait, relays must decode bodies before they check signatures, and the client must keep a line for each. `TestARationedMembersDeliveriesThatWouldNotWaitAreTaken` is expected to fail.
 
