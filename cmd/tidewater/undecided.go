@@ -39,11 +39,11 @@ func undecided(ref string, err error) error {
 	return cli.WithStatus(cli.Undecided, undecidedError{err, ref})
 }
 
-// isUnanswered reports whether the network has failed a command, and not its input.
+// isUnanswered reports whether the network has failed a command, or has withheld what it must know, and its input is not at fault.
 func isUnanswered(err error) bool {
 	return errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled) || errors.Is(err, client.ErrUnconfirmed) ||
 		errors.Is(err, client.ErrStale) || errors.Is(err, client.ErrPruned) || errors.As(err, new(*client.UndecidedError)) || errors.As(err, new(*connect.Error)) ||
-		errors.As(err, new(*receipt.UnconfirmedRestartError)) || errors.As(err, new(agentError))
+		errors.As(err, new(*receipt.UnconfirmedRestartError)) || errors.As(err, new(agentError)) || errors.Is(err, errWithheld)
 }
 
 // sends reports whether a command sends instructions and waits for their answers. A gateway or a service puts those in its replies.

@@ -253,6 +253,12 @@ func TestALimitedUsersVoidPassesNoTradeThatIsWithheldFromHer(t *testing.T) {
 	if _, err := runLine(t.Context(), "void --ref T-1 --key dora.key"); err == nil {
 		t.Error("a settled trade passes for void")
 	}
+	clitest.WriteText(t, "", "voids.csv", "ref,kind\nT-1,VOID\n")
+	for _, line := range []string{"void --ref T-1", "submit voids.csv"} {
+		if _, err := runLine(t.Context(), line+" --key dora.key"); cli.StatusOf(err) != cli.Undecided {
+			t.Errorf("%s has status %d: %v", line, cli.StatusOf(err), err)
+		}
+	}
 	expect("void --ref T-2 --key dora.key", "", "only some accounts") // So the failure doesn't show her which refs have trades.
 	expect("void --ref T-2 --key dora.key --own-refs", "outcome cancelled", "")
 }

@@ -34,7 +34,7 @@ of that draft, and of any earlier one.
 If your key has signed together with the sender's, the trade has the sender's ref, and only the
 sender can void that. This then fails if that trade is open, or if your history shows that it has
 moved anything. If it can't read your whole history, for lack of an archive or of time, the status
-is 3. If the ref was unused, it also fails for a key from which part of that history is withheld.
+is 3. So it is if the ref was unused, and part of that history is withheld from your key.
 --own-refs leaves that search out.
 
 To withdraw your signature from another member's draft, void the ref that you gave to cosign. Before

@@ -6,7 +6,9 @@
 
 **Cause.** The search of the history allowed withheld outcomes, and her listing lacks the trade.
 
-**Fix.** Her void of an unused ref fails, and says that she can't tell, if any outcome is withheld. That is so whatever the outcome is, so it shows her nothing of a trade that she may not see.
+**Fix.** Her void of an unused ref has status 3, and says that she can't tell, if any outcome is withheld. That is so whatever the outcome is, so it shows her nothing of a trade that she may not see.
+
+At first the status was 1, and a `VOID` line counted as refused, though the same doubt has status 3 for lack of an archive.
 
 To fail for a used ref too was tried. An approver could then no longer turn down a colleague's instruction with `void`, and two tests showed that. There the ref names an instruction whose receipt she gets, so that is the one she means.
 
