@@ -20,7 +20,7 @@ var (
 	}
 	scientific   = regexp.MustCompile(`^(\d)(?:[.,](\d+))?[eE]\+?(\d\d?)$`)
 	restOfNumber = regexp.MustCompile(`^\d{1,3}(\.\d+)?$`)
-	firstGroup   = regexp.MustCompile(`^[1-9]\d{0,2}$`)
+	numberLike   = regexp.MustCompile(`^\s*\d[\d.,'’\p{Zs}]*$`)
 	notDigits    = regexp.MustCompile(`\D`)
 )
 
@@ -84,11 +84,30 @@ func (r *Row) mayHaveShiftedLine(column string, decimals int) bool {
 	if !r.commaSeparated || place < 0 || !slices.ContainsFunc(r.remarks, func(remark int) bool { return remark > place && remark < len(r.fields) }) {
 		return false
 	}
-	number, next := strings.TrimSpace(r.fields[place]), strings.TrimSpace(r.fields[place+1])
-	if number == "" || notDigits.MatchString(number) || !restOfNumber.MatchString(next) {
+	next := strings.TrimSpace(r.fields[place+1])
+	if !restOfNumber.MatchString(next) {
 		return false
 	}
-	group, fraction, _ := strings.Cut(next, ".")
-	isThousands := firstGroup.MatchString(number) && len(group) == 3 && len(fraction) <= decimals
-	return isThousands || len(next) <= decimals && fraction == ""
+	fraction, isOne := decimalsOf(strings.TrimSpace(r.fields[place]) + "," + next)
+	if !isOne {
+		return false
+	}
+	if len(fraction) <= decimals || next == "00" {
+		return true
+	}
+	// A quantity may be written as 1,500.00. But that is far more often a quantity and an amount, unless one more number follows.
+	nextColumn := slices.Index(r.places, place+1)
+	isAmount := nextColumn >= 0 && strings.HasSuffix(r.columns[nextColumn], "amount")
+	return strings.Contains(next, ".") && len(strings.TrimRight(fraction, "0")) <= decimals &&
+		(!isAmount || place+2 < len(r.fields) && numberLike.MatchString(r.fields[place+2]))
+}
+
+// decimalsOf returns a number's decimals, if it is in one of the notations.
+func decimalsOf(text string) (_ string, isNumber bool) {
+	for _, notation := range notations {
+		if parts := notation.FindStringSubmatch(text); parts != nil {
+			return parts[2], true
+		}
+	}
+	return "", false
 }

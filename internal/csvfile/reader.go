@@ -171,8 +171,8 @@ func (r *Reader) checkShape() error {
 		}
 	}
 	for _, place := range r.row.remarks {
-		if place < len(fields) && r.holdsARow(fields[place]) {
-			return errors.New(`its remark goes on over what looks like another line; a " begins a quotation, so write it as """"`)
+		if place < len(fields) && r.holdsFields(fields[place]) {
+			return errors.New(`its remark goes on over what looks like another line or field; a " begins a quotation, so write it as """"`)
 		}
 	}
 	if r.format.NoShortLines && len(fields) < len(r.header) {
@@ -185,10 +185,15 @@ func (r *Reader) checkShape() error {
 	return nil
 }
 
-// holdsARow reports whether a field has a line end, and a separator for each column that is no remark, as the text between two
-// ditto marks has.
-func (r *Reader) holdsARow(field string) bool {
-	return strings.Contains(field, "\n") && strings.Count(field, string(r.records.Comma)) >= len(r.header)-len(r.row.remarks)
+// holdsFields reports whether a remark could be the text between two ditto marks. That ends where a field begins, however many
+// fields the lines leave out. Up to any other " on a later line it has a separator for each column that is no remark.
+func (r *Reader) holdsFields(remark string) bool {
+	separator, text := string(r.records.Comma), strings.Trim(remark, " ")
+	if !strings.Contains(text, "\n") {
+		return strings.HasPrefix(text, separator) && strings.HasSuffix(text, separator)
+	}
+	count := strings.Count(text, separator)
+	return strings.HasSuffix(text, separator) || strings.HasSuffix(text, "\n") && count > 0 || count >= len(r.header)-len(r.row.remarks)
 }
 
 // ofFixedLength matches a date, an ISIN or a key. If one of those is cut short, its own check fails.

@@ -6,12 +6,14 @@
 
 **Cause.** The ignored column may hold anything, and a number is doubted only on a line with more fields than the header.
 
-**Fix.** A line is refused if its remark has a line end and a separator for each column that is no remark. So is a whole number that could go on in the next field, if a column of remarks follows anywhere.
+**Fix.** A line is refused if a remark could be the text between two dittos, which ends where a field begins. So is a number that makes one number with the next field, in any notation that the reader takes, if a column of remarks follows anywhere.
 
 **A first fix was in part,** as an independent model-run test of it found. It doubted only the column just before the remark, so under `quantity,amount,remarks` the line `1,500,1497.50` settled 1 bond for 500.00. And it counted a whole row's separators, of which dittos in two different columns hold fewer.
 
+**So was a second.** It had its own idea of a number, which left out `1 497,50` and a quantity of `1,500.00`, and it still counted separators. The third began with a property over 20,000 typed files. That also found short lines between dittos, two dittos on one line, and `1500,00` as a quantity.
+
 To parse each doubtful line a second time, with the two fields joined, would refuse less. But every reader of a file would then need a pass without effects.
 
-**Cost.** In a file with commas and remarks, a quantity under 1,000 can't come just before a field of three digits, nor a whole amount before one of up to three. Write the amount with decimals, or put the remarks first.
+**Cost.** In a file with commas and remarks, a quantity under 1,000 can't come just before a field of three digits, nor a whole amount before one of up to three. Write the amount with decimals, or put the remarks first. A quantity and an amount such as `1,500.00` are refused only if a number follows, such as a remark of digits. A remark of several lines can't end in a separator, nor in a line end if it has a separator.
 
-**Test.** `TestARemarkSwallowsNoLineAndNoPartOfAnAmount`, `TestTwoColumnsOfRemarksSwallowNoLine` and `TestNoNumberWithACommaShiftsALineIntoItsRemark`.
+**Test.** `TestATypedFileIsReadAsItsAuthorMeantOrRefused`, `TestARemarkSwallowsNoLineAndNoPartOfAnAmount`, `TestTwoColumnsOfRemarksSwallowNoLine` and `TestNoNumberWithACommaShiftsALineIntoItsRemark`.
