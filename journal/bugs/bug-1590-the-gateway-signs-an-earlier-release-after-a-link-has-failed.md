@@ -8,8 +8,8 @@
 
 **Fix.** The gateway notes when a release reached the inbox, and has the client sign it as of then, with `SubmitAsOf`. The ledger then decides, by the rule of version 5. Like a draft, such a release is withheld until the chain's time is about the present. To deny it when the gateway reads of the failure would have left a race: after an outage the link fails in the first block.
 
-The first try denied a release that came right behind the member's own cancellation of the linked trade, as `TestACancellationAndAReleaseKeepTheirOrderThroughAnAFTELink` showed. That member means the trade to settle alone, so such a release is signed as it is sent.
+**A first fix was in part.** It signed a release as it was sent, if a cancellation of a linked trade came before it, since that member means the trade to settle alone. A model-run test then had another partner lapse in an outage, and the release lifted that link's hold too. A signature has one time, so it can't waive one link and not another. To narrow the exception to a trade's only partner would still pass a cancellation that stays pending. So the exception is gone.
 
-**Cost.** Releases share a signature only if they came within the same 100 ms. One that came behind such a cancellation, but is read only after that has been carried out, is denied and must be sent again. **Versions up to 4 keep the bug,** as they keep bug 1571.
+**Cost.** Releases share a signature only if they came within the same 100 ms. One that comes right behind the member's own cancellation of a linked trade is denied, and must be sent again. `TestACancellationAndAReleaseKeepTheirOrderThroughAnAFTELink` had that trade settle, and now asks for the denial and a second release. **Versions up to 4 keep the bug,** as they keep bug 1571.
 
-**Test.** `TestAReleaseThatCameBeforeALinkFailedDoesNotLiftItsHold` and `TestWhatHasWaitedInAQueueIsSignedAsOfItsOwnTime`.
+**Test.** `TestNoEarlierCancellationLetsAReleaseLiftALaterLinksHold`, `TestAReleaseThatCameBeforeALinkFailedDoesNotLiftItsHold` and `TestWhatHasWaitedInAQueueIsSignedAsOfItsOwnTime`.

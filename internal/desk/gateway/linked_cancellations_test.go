@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -74,7 +75,7 @@ func TestAWaitingCancellationHoldsAnAgreedTradeOnlyOnceTheOtherMemberHasAskedToo
 }
 
 func TestACancellationAndAReleaseKeepTheirOrderThroughAnAFTELink(t *testing.T) {
-	for release, want := range map[string]instruction.Outcome{"e": instruction.OnHold, "g": instruction.Settled} {
+	for release, answer := range map[string]string{"e": "sese.031.e Cmpltd", "g": "sese.031.g Dnd"} { // Bug 1590: g too came before the link failed.
 		o := inMemory(t)
 		o.offer(o.purchase("P", 500))
 		o.send("a", o.sale("OLD", onHold...))
@@ -84,7 +85,13 @@ func TestACancellationAndAReleaseKeepTheirOrderThroughAnAFTELink(t *testing.T) {
 		o.send(release, o.release("OLD"))
 		o.sendAndSettle("f", o.request(cancel, "NEW"))
 		o.expectOnLedger("NEW", instruction.Cancelled)
-		o.expectOnLedger("OLD", want)
+		if o.expectOnLedger("OLD", instruction.OnHold); !strings.Contains(o.summary(), answer) {
+			t.Errorf("want %s in\n%s", answer, o.summary())
+		}
+		if release == "g" {
+			o.sendAndSettle("h", o.release("OLD"))
+			o.expectOnLedger("OLD", instruction.Settled)
+		}
 	}
 }
 

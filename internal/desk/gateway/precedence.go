@@ -59,8 +59,6 @@ type precedence struct {
 	state *state
 	// busy are the trades that have anything on its way, and changing those that have more than releases.
 	busy, changing map[string]bool
-	// unlinking are those whose links an earlier cancellation of another trade is to break.
-	unlinking map[string]bool
 	// ahead are those that have something on its way which a hold or a cancellation may not pass.
 	// enabling have their instruction or a release on its way.
 	ahead, enabling map[string]bool
@@ -83,7 +81,7 @@ type precedence struct {
 }
 
 func newPrecedence(s *state) *precedence {
-	return &precedence{state: s, busy: map[string]bool{}, changing: map[string]bool{}, unlinking: map[string]bool{}, ahead: map[string]bool{}, enabling: map[string]bool{},
+	return &precedence{state: s, busy: map[string]bool{}, changing: map[string]bool{}, ahead: map[string]bool{}, enabling: map[string]bool{},
 		frees: map[string][]string{}, needs: map[string][]string{}, tied: map[side][]string{}, entering: sides{}, restricting: sides{}, queued: map[string]side{},
 		leaders: map[string]string{}, loaded: map[string]bool{}, loadedSides: sides{}}
 }
@@ -164,7 +162,7 @@ func (p *precedence) add(s subject, mayBePassed bool) {
 	}
 	if p.changing[s.txID] = true; s.kind == instruction.Cancel { // It is about all that may fail with its trade.
 		for id := range p.reach(s.txID, p.frees) {
-			p.changing[id], p.unlinking[id] = true, p.unlinking[id] || id != s.txID
+			p.changing[id] = true
 		}
 	}
 	if pair := p.pairingOf(s.txID); pair.isOpen && isRequest(s.kind) {

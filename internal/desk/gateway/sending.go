@@ -70,10 +70,6 @@ func (g *Gateway) chooseWhatToSend() (due []*entry) {
 		g.renew(e)
 		queue = g.addQueuedBefore(e, queue, earlier)
 		about, mayBePassed := g.subjectOf(e), false
-		if about.kind == instruction.Release && e.Unsent && e.Came != 0 && earlier.unlinking[about.txID] {
-			e.Came = 0 // The member has itself asked to break the link first, so it means the trade to settle without.
-			g.Entries.set(g.nameOf(e.instruction().Ref), e)
-		}
 		switch permission := g.permissionFor(e, fixed); {
 		case g.hasArrived(e):
 			continue
