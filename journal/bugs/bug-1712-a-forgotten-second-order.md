@@ -6,8 +6,10 @@
 
 **Cause.** Nothing that was left showed that there had been a second order, and the agent took that for proof of none.
 
-**Fix.** The log and the folders each keep the second order's id, so one of them must be known to be whole. Where the log may lack a payment's last word, a rejection counts only if the log shows that the order left from these very folders. Otherwise the owner is asked. That an order is paid is still taken from anywhere.
+**Fix.** Where the log may lack a payment's last word, the rejection of a message never counts, and the owner is asked. That an order is paid is still taken from anywhere, and so is a refusal on a second network.
 
-**Cost.** The owner must make a `.refused` file for an order that is rejected after the log was lost. So it must for one that release 0.3 sent, since its directory looks like a restored backup.
+**A first fix was in part.** It let a rejection count if the folders had the identity that the log had noted. A model-run test then restored `sent/` without the outbox, or by hard links. The identity stayed, and the second order's id was gone. No mark shows that a folder is whole, so that rule is gone.
 
-**Test.** `TestASecondOrderIsHeededWhenBothTheLogAndTheFoldersLackIt`.
+**Cost.** The owner must make a `.refused` file for an order that is rejected after the log was lost or restored. So it must for one that release 0.3 sent, since its directory looks like a restored backup. A snapshot of a whole volume doesn't show as restored, which is bug 1711.
+
+**Test.** `TestNoMixOfBackupsLetsTheFirstOrdersRejectionReturnTheBonds` and `TestASecondOrderIsHeededWhenBothTheLogAndTheFoldersLackIt`.

@@ -375,6 +375,7 @@ func (o *office) orderTwice() (_ *deal, second string) {
 	d := o.sell()
 	o.wait(10 * time.Second)
 	o.restore("backup", "bank")
+	o.restore("agent-backup", "agent")
 	o.takeOrders()
 	o.orders = nil
 	o.decide(d.id + ".unsent")
@@ -445,4 +446,30 @@ func TestAnOutboxThatIsRestoredInPlaceSendsNothingAgain(t *testing.T) {
 		o.work()
 		o.expect(d, instruction.Settled, 1)
 	})
+}
+
+// Bug 1712. Each part may be as the second order left it, or from a backup that has only the first. The log may also be lost.
+func TestNoMixOfBackupsLetsTheFirstOrdersRejectionReturnTheBonds(t *testing.T) {
+	for _, log := range []string{"whole", "restored", "lost"} {
+		for _, folders := range []string{"", "bank", "bank/sent"} {
+			t.Run(log+" log, and restored "+folders, func(t *testing.T) {
+				inOffice(t, 0, func(o *office) {
+					d, _ := o.orderTwice()
+					if o.kill(); log == "restored" {
+						o.restore("agent", "agent-backup")
+					} else if log == "lost" {
+						o.loseAllBut(seedName)
+					}
+					if folders != "" {
+						o.restore(folders, strings.Replace(folders, "bank", "backup", 1))
+					}
+					os.Remove(o.path("bank", "outbox", d.id+".pacs.009.xml"))
+					o.answer(d, "", rejection("AC04"))
+					o.start()
+					o.wait(time.Minute)
+					o.expect(d, instruction.BeingPaid, 0)
+				})
+			})
+		}
+	}
 }

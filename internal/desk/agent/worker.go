@@ -173,7 +173,8 @@ func (w *worker) search(ctx context.Context, last *entry, d Doubt) error {
 	if err != nil || found.Stage == "" || last != nil && found.Stage == last.Stage {
 		return errors.Join(errors.New(d.Why), err)
 	}
-	if present, err := w.Connector.Route(next.Payment); found.Stage == refused && (err != nil || !present.Folders.Matches(next.Route.Folders)) {
+	// A message may have been followed by another, which the folders can have forgotten too. Without a route it may be a message.
+	if found.Stage == refused && (next.Route.Books == booksOfFolders || next.Route.Books == "") {
 		w.await(unsureRejection)
 		return errors.New(unsureRejection.Why)
 	}
