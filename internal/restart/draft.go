@@ -62,7 +62,7 @@ func (s *Survey) Draft(options Options) (handovers []*epoch.Handover, losses []L
 		return nil, nil, err
 	}
 	from := history.Latest()
-	if later := whole.Handovers(from.Number, math.MaxInt); trustsOthers(from, whole.Latest()) || mayBeUndoneAgain(later) {
+	if later := whole.Handovers(from.Number, math.MaxInt); trustsOthers(from, whole.Latest()) || mayBeUndoneAgain(later, len(options.Stakes) > 0 || options.RetireAbsent) {
 		terms.Dropped = later
 	}
 	s.ledgers = ledgers
@@ -98,10 +98,10 @@ func trustsOthers(from, later *epoch.Epoch) bool {
 		!slices.EqualFunc(from.Validators, later.Validators, isSame)
 }
 
-// mayBeUndoneAgain reports whether some handovers set the relays, or set stakes more than once. The first such amendment may still
-// wait at the base, and must not be made again over a later one, even if the two ends are alike.
-func mayBeUndoneAgain(later []*epoch.Handover) bool {
-	hasSetStakes := false
+// mayBeUndoneAgain reports whether some handovers set the relays, or set stakes that they or the restart itself set again. The first
+// such amendment may still wait at the base, and must not be made again over a later word, even if the two ends are alike.
+func mayBeUndoneAgain(later []*epoch.Handover, restartSetsStakes bool) bool {
+	hasSetStakes := restartSetsStakes
 	for _, handover := range later {
 		for _, amendment := range handover.Change.Amendments {
 			_, setsRelays := amendment.Terms.(*epoch.SetRelays)

@@ -11,6 +11,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 // checkStaysUndone restarts from a backup in which an amendment waits. That was made, and later undone.
@@ -67,4 +68,46 @@ func TestARestartSetsNoStakeAgainOverALaterOne(t *testing.T) {
 		checkStaysUndone(t, isBehindOperators, stakeOf(0), stakeOf(10))
 		checkStaysUndone(t, isBehindOperators, stakeOf(9), stakeOf(10))
 	}
+}
+
+// checkOwnStakesStand restarts with validator 4 at some stake, from a backup in which an amendment waits to give it another.
+func checkOwnStakesStand(t *testing.T, wasMade bool, options Options, waits, want uint64) {
+	w := world{chaintest.New(t, []uint64{20, 20, 20, 10, 10}, ledgertest.Found, func(file *genesis.File) { file.ApprovedRelays = threeRelays })}
+	survey, base := w.survey(w.grow(nil, 10, 0), 100), w.History.Latest()
+	waiting := w.Approve(&epoch.SetStakes{Stakes: []epoch.Stake{{Validator: 4, Amount: waits}}}, ledgertest.Signer(0, 0), ledgertest.Signer(1, 0))
+	var later []*epoch.Handover
+	if wasMade {
+		later = append(later, w.Change(20, waiting))
+	}
+	if options.DeclareLoss = true; !options.RetireAbsent {
+		options.Stakes = map[string]uint64{base.Validators[4].Name: want}
+	}
+	for i, each := range survey.sources {
+		each.Handovers, each.Halt, each.Nonce = later, nil, chain.Nonce{byte(1 + i)}
+	}
+	handovers, _, err := survey.Draft(options)
+	must.Succeed(t, err)
+	next, _, err := base.Restart(nil, handovers[len(handovers)-1].Change)
+	must.Succeed(t, err)
+	if got := next.Validators[4].Stake; got != want {
+		t.Errorf("%+v leaves a stake of %d", options, got)
+	} else if next.Draft(chain.BLS(), next.Number+1).Redo(waiting) == nil {
+		t.Errorf("%+v is undone by a waiting stake of %d", options, waits)
+	}
+}
+
+func TestARestartsOwnStakesStandAgainstAnyThatWereSetSinceItsBase(t *testing.T) {
+	for _, waits := range []uint64{0, 9, 11} {
+		checkOwnStakesStand(t, true, Options{RetireAbsent: true}, waits, 0)
+		for _, want := range []uint64{0, 8, 10} {
+			checkOwnStakesStand(t, true, Options{}, waits, want)
+		}
+	}
+}
+
+func TestARestartsOwnStakesStandAgainstAnAmendmentThatWasNeverMade(t *testing.T) {
+	if openbug.Fails(t, 1595, "undone by a waiting stake") {
+		return
+	}
+	checkOwnStakesStand(t, false, Options{RetireAbsent: true}, 11, 0)
 }

@@ -4,10 +4,14 @@
 
 **The cause.** There are two. The relays had changed and changed back, so the draft carried no handovers, and with them no serial. And since the fix of [bug 1566](bug-1566-a-restart-drops-a-waiting-set-operators.md) the serial is carried only up to the first list of operators, so all that waited behind that is made again, stakes too.
 
-**The fix.** A draft carries the later handovers if they set the relays, or set stakes more than once. And the new table notes the last carried serial apart, as `CarriedSerial`. Stakes and relays up to that are replays, while a list of operators still goes by the lower serial.
+**The fix.** A draft carries the later handovers if they set the relays, or set stakes that they or the restart itself set again. And the new table notes the last carried serial apart, as `CarriedSerial`. Stakes and relays up to that are replays, while a list of operators still goes by the lower serial.
 
 **A first fix was in part.** It looked into the handovers only for relays, and left the second cause. A later model-run test then brought back a retired validator. To look only for a stake of 0 would have left a raise that was taken back, which can make a relay too. To undo the fix of bug 1566 would let a removed operator rule again.
 
+A second left out the restart's own `--stake` and `--retire-absent`, so one waiting `set-stake` brought back a validator that the restart had retired.
+
+**Open.** An amendment that waits at the base, and that no known handover has made, is still made after the restart, over the restart's own stakes. No handover is there to carry its serial, and the reports don't list what waits. To drop it needs a serial in the restart's signed terms, or a rule of the ledger. Neither was tried, for lack of time. `TestARestartsOwnStakesStandAgainstAnAmendmentThatWasNeverMade` is expected to fail.
+
 **The cost.** More restarts carry handovers, and release 0.3 can't read those. For that reason the new field needs no protocol version: no released build has made such a table, and any other has the same bytes as before.
 
-`TestARestartDoesNotApproveADroppedRelayAgain`, `TestARestartDoesNotApproveADroppedRelayAgainBehindAListOfOperators` and `TestARestartSetsNoStakeAgainOverALaterOne`.
+`TestARestartDoesNotApproveADroppedRelayAgain`, `TestARestartDoesNotApproveADroppedRelayAgainBehindAListOfOperators`, `TestARestartSetsNoStakeAgainOverALaterOne` and `TestARestartsOwnStakesStandAgainstAnyThatWereSetSinceItsBase`.
