@@ -30,13 +30,19 @@ import (
 func TestTheRecordedNetworkOfVersion3UpgradesUnderLoadAndGoesOn(t *testing.T) {
 	testkit.Slow(t)
 	t.Parallel()
+	t.Run("directly", func(t *testing.T) { upgradeVersion3UnderLoad(t, 5) })
+	t.Run("through version 4", func(t *testing.T) { upgradeVersion3UnderLoad(t, 4, 5) })
+}
+
+func upgradeVersion3UnderLoad(t *testing.T, versions ...int) {
+	t.Parallel()
 	m := migrated{t, recording.UnpackVersion3(t)}
 	devnet := filepath.Join(m.dir, "devnet")
 	nodes := m.startRecorded(14)
 	m.expect("2", "status high-1500 --wait", settledReceipt)
 
 	stopLoad := m.keepPaying()
-	for _, version := range []int{4, 5} {
+	for _, version := range versions {
 		clitest.Self.Succeed(t, devnet, fmt.Sprintf("upgrade --ref G-%d --version %[1]d --timeout 3m --key members/1.key", version))
 		clitest.Self.Succeed(t, devnet, "governance --wait --timeout 3m")
 	}
