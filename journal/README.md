@@ -18,6 +18,8 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [opening-a-ledger](opening-a-ledger.md) | Where a start's time goes, and what fresh memory costs |
 | [returns-on-full-machines](returns-on-full-machines.md) | Priorities, chores and checkpoints of a relay that returns |
 | [leaves-in-a-change](leaves-in-a-change.md) | What a change of keys costs every validator |
+| [shedding](shedding.md) | Keeping out a peer that lies or floods, for as long as the chain can spare it |
+| [asking-for-nods](asking-for-nods.md) | Links that nod only when asked, and second calls without a handshake |
 | [stand-ins](stand-ins.md) | Appeals that grow with the relays, and the longest wait again |
 | [gathering-digests](gathering-digests.md) | Readmission without a packet for each pair of relays |
 | [looking-at-the-cores](looking-at-the-cores.md) | Stretching and shortening waits during a slow round |
@@ -1171,6 +1173,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1770](bugs/bug-1770-one-retry-has-its-envelope-sent-again-and-again.md) | one retry has its whole envelope sent again and again | mended |
 | [1771](bugs/bug-1771-a-slow-block-has-copies-batched-again.md) | a slow block has copies batched again | mended |
 | [1772](bugs/bug-1772-slow-votes-turn-desks-away.md) | slow votes turn desks away | mended |
+| [1775](bugs/bug-1775-later-rows-overtake-a-hold.md) | a file's later rows overtake its hold | mended |
+| [1795](bugs/bug-1795-a-repaired-validator-stayed-shed.md) | a repaired validator stayed shed, and the chain then stalled for good with 70% | mended |
 
 | What no design can mend | |
 |---|---|

@@ -7,7 +7,7 @@ A long ban would end that, but a validator may be repaired at any moment, nobody
 ## The design
 
 - **Two of a peer's own votes that break a rule shed it,** with no pairing. The link shows who sent them, so nobody can be framed, and votes that a relay only carries don't count. The pair is kept until it has been checked, since the peer sends no more.
-- **A ban lasts a minute, unless the chain needs the peer.** From 7 s on it ends when a block is late, or the peer has a new key, or says that it has just started. A liar can say that too, and gains one short ban in ten minutes.
+- **A ban lasts a minute, unless the chain needs the peer.** From 7 s on it ends when a block is late, or the peer has a new key, or says that it has just started. A liar can say that too, and then has only short bans. We first believed it once in ten minutes, which was [bug 1795](bugs/bug-1795-a-repaired-validator-stayed-shed.md).
 - **A banned caller is kept waiting, and not refused.** It then calls once in 10 s, whatever its build, and is in the moment its ban ends. What it sends meanwhile goes stale in its own queue.
 - **A peer that stays beyond its quota is hung up on, and shed only if it still does.** While a link is read at its quota, a flood looks like an honest backlog of any age. But a backlog goes with its connection.
 - **A stranger that votes without a greeting is hung up on,** and must then wait among the guests.
@@ -58,6 +58,7 @@ At full size, shedding and fewer nods together with that day's other changes too
 ## What still stands in the way
 
 - **A careful liar is never shed.** One that contradicts itself to nobody, forges nothing and keeps to its quota may send each relay 20 packets a second. That is three times what the lab's equivocator sent at full size. A lower quota needs a lower bound on honest repeats in a stall. Nor can anything in a node stop packets to a closed port.
+- **One that always says that it has just started is shed for only 7 s at a time.** The lab's attackers say so only in their first 30 s, as any node does.
 - The lab's equivocator shows a contradiction to only half of the relays, until a height has rival blocks. So the first slow pair remains, and is 7 s in the runs above.
 - Ledger nodes' bans still last 7 s.
 

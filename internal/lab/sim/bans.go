@@ -69,7 +69,7 @@ func (a *attempt) waitOutBan(remote *process, banned *link, trip time.Duration) 
 	p.exchange(remote.machine, "held call", handshakePackets*3/4)
 	remote.spend(remote.program.NewThread(), costs.Connecting, p.world.meter.Dial, nothing)
 	if a.began-p.startedAt < peer.StartTime {
-		remote.relent(banned, (*peer.Ban).Excuse)
+		remote.relent(banned, (*peer.Ban).Shorten)
 	}
 	arrival := p.world.now + (handshakeTrips-2)*trip
 	banned.afterBan = append(banned.afterBan, func() {

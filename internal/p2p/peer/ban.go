@@ -12,7 +12,8 @@ import (
 // A peer that breaks the protocol loses its link for health.BanTime. That is short, since it may be repaired, and its stake
 // needed. But 88 faulty relays that come back to 350 others every 7 s cost nearly as much as if they had stayed. So a peer
 // that is shed stays out for ShedTime, unless there is a reason to have it back: the chain has stopped, it has a new key,
-// or it says that it has just started.
+// or it says that it has just started. Nothing proves that, and yet it is always believed: a validator that has lost its
+// signing record must be back while the chain still moves, and whatever a liar can use up, the faulty process before it can too.
 //
 // A banned peer's call is neither refused nor answered. It waits in its bearer's seat, which costs nothing and keeps it
 // from calling again for handshakeTimeout. If the ban ends meanwhile, the call goes on at once.
@@ -20,9 +21,7 @@ import (
 const (
 	// ShedTime is the longest that a ban lasts.
 	ShedTime = time.Minute
-	// excuseGap is how often a peer is believed when it says that it has just started.
-	excuseGap = 10 * time.Minute
-	// StartTime is for how long a node's calls say that, by asking for the server name justStarted.
+	// StartTime is for how long a node's calls say that it has just started, by asking for the server name justStarted.
 	StartTime   = 30 * time.Second
 	justStarted = "started.tidewater.invalid"
 )
@@ -31,7 +30,6 @@ const (
 type Ban struct {
 	// It ends at until, which can be brought forward as far as least.
 	least, until time.Time
-	excusedAt    time.Time
 }
 
 // Begin bans the peer for a length of time. It reports false, and does nothing, if the peer is banned already.
@@ -46,7 +44,7 @@ func (b *Ban) Begin(now time.Time, length time.Duration) bool {
 // Left returns how much longer the ban lasts, or zero.
 func (b *Ban) Left(now time.Time) time.Duration { return max(0, b.until.Sub(now)) }
 
-// Shorten has the ban end as early as any may. Like Recall and Excuse, it reports whether that changes anything.
+// Shorten has the ban end as early as any may. Like Recall, it reports whether that changes anything.
 func (b *Ban) Shorten(now time.Time) bool {
 	isLonger := b.Left(now) > 0 && b.until.After(b.least)
 	b.until = b.least
@@ -55,15 +53,6 @@ func (b *Ban) Shorten(now time.Time) bool {
 
 // Recall ends the ban if it has lasted as long as any must.
 func (b *Ban) Recall(now time.Time) bool { return !now.Before(b.least) && b.Shorten(now) }
-
-// Excuse is Shorten for a peer that says that it has just started. Nothing proves that, so a liar gains one short ban by it.
-func (b *Ban) Excuse(now time.Time) bool {
-	if now.Before(b.excusedAt.Add(excuseGap)) || !b.Shorten(now) {
-		return false
-	}
-	b.excusedAt = now
-	return true
-}
 
 // Ban closes the link to a peer that broke the protocol, and keeps it closed for health.BanTime.
 func (t *Transport) Ban(peer stake.Index, reason string) { t.ban(peer, reason, health.BanTime) }
@@ -112,6 +101,9 @@ func (l *link) ban(now time.Time, length time.Duration) bool {
 	defer l.mutex.Unlock()
 	if !l.banned.Begin(now, length) {
 		return false
+	}
+	if !l.tellsStarts {
+		l.banned.Shorten(now)
 	}
 	l.nextDial, l.relented = now.Add(health.BanTime), make(chan struct{})
 	l.hangUpLocked()

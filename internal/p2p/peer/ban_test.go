@@ -12,18 +12,18 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
-func TestNothingShortensABanBelowItsLeastAndOnlyOneStartIsBelieved(t *testing.T) {
+func TestNothingShortensABanBelowItsLeast(t *testing.T) {
 	var ban peer.Ban
 	start := time.Unix(1e9, 0)
 	if ban.Begin(start, peer.ShedTime); ban.Recall(start.Add(health.BanTime-1)) || ban.Left(start) != peer.ShedTime {
 		t.Errorf("an early recall leaves %v", ban.Left(start))
 	}
-	if !ban.Excuse(start) || ban.Left(start) != health.BanTime {
+	if !ban.Shorten(start) || ban.Left(start) != health.BanTime {
 		t.Errorf("a start leaves %v", ban.Left(start))
 	}
 	again := start.Add(health.BanTime)
-	if !ban.Begin(again, peer.ShedTime) || ban.Excuse(again) || ban.Left(again) != peer.ShedTime {
-		t.Errorf("a second start leaves %v", ban.Left(again))
+	if !ban.Begin(again, peer.ShedTime) || ban.Left(again) != peer.ShedTime {
+		t.Errorf("a second ban leaves %v", ban.Left(again))
 	}
 	if later := again.Add(health.BanTime); !ban.Recall(later) || ban.Left(later) > 0 {
 		t.Errorf("a recall leaves %v", ban.Left(later))
@@ -78,5 +78,24 @@ func TestAShedPeerWithANewKeyIsBackEarly(t *testing.T) {
 		d.Peers = slices.Clone(d.Peers)
 		d.Peers[1].Keys = append(slices.Clone(d.Peers[1].Keys), genesis.Key(make([]byte, ed25519.PublicKeySize)))
 	})
+	expectBackEarly(t, r)
+}
+
+func TestAShedPeerThatHasJustStartedIsBackEarlyHoweverOftenItHasSaidSo(t *testing.T) {
+	r, _ := shedBehindProxy(t, true)
+	expectBackEarly(t, r)
+	r.Transports[0].Shed(1, "test")
+	next(t, r.events[0])
+	expectBackEarly(t, r)
+}
+
+func TestAShedPeerWhoseBuildTellsOfNoStartIsBackEarly(t *testing.T) {
+	r, _ := behindProxy(t)
+	r.Transports[1].Age()
+	r.Transports[1].Keep([]stake.Index{0})
+	next(t, r.events[0])
+	r.Transports[0].TakeForRelease03(1)
+	r.Transports[0].Shed(1, "test")
+	next(t, r.events[0])
 	expectBackEarly(t, r)
 }

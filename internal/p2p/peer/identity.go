@@ -163,7 +163,7 @@ func (t *Transport) awaitTurn(ctx context.Context, s *stream, visit *visit, b be
 	return s.socket.shift.idle(func() error {
 		switch name {
 		case justStarted:
-			l.relent((*Ban).Excuse)
+			l.relent((*Ban).Shorten)
 		case secondCall:
 			if err := l.awaitHangUp(s.socket.Conn); err != nil {
 				return err
