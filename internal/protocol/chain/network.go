@@ -257,7 +257,7 @@ func (n *Network) VerifyTogether(verify func(*Network) error) error {
 			claims = append(claims, all[0].Claim)
 		}
 		if own, err := n.For(electorate); err != nil || !own.Keys.VerifySums(claims) {
-			return errors.New("a signature is wrong, or is from another chain")
+			return errors.New("a certificate has a wrong signature, or is from another chain")
 		}
 	}
 	return nil
