@@ -8,6 +8,6 @@ Found by a model-run study of runs with 2,000 validators on 122 machines of two 
 
 **Fix.** The check `votes-again` also takes the first vote of the process that the restart began. Who counts as connected, and so what is late, is as it was. The simulator has those three parts.
 
-**Cost.** A relay that votes, but whose ledger node never returns, no longer breaks `votes-again`. It shows in the report's `caught_up` for that restart.
+**Cost.** A relay that votes, but whose ledger node never returns, no longer breaks `votes-again`. It breaks `catches-up` instead (bug 1791).
 
 **Tests.** `TestARelayThatVotesWhileItsLedgerNodeIsBehindCountsAsVoting`, `TestALateReportOfAVoteFromBeforeARestartDoesNotCount`, `TestAPlayChargesForNods`, `TestInAPlayEachOfALiarsMessagesIsAPacket` and `TestASimulatedNodeCallsNoPeerThatItHasBanned`.

@@ -54,6 +54,7 @@ var promises = []struct {
 	{"answered", Progress, "Every row gets an answer, once there is a quorum.", (*run).checkAnswered},
 	{"catches-up-first", Safety, "A node with an old or empty disk catches up before it reports.", (*run).checkCatchesUpFirst},
 	{"votes-again", Progress, "A restarted validator votes again by itself.", (*run).checkVotesAgain},
+	{"catches-up", Progress, "A restarted validator that votes also catches up by itself, with its ledger node if it is a relay.", (*run).checkCatchesUp},
 	{"evidence", Safety, "Evidence names only validators that misbehaved, and never one that merely restarted.", (*run).checkEvidence},
 	{"tables", Safety, "Stakes change only as the operators ask, and by a joint vote of the old table and the new.", (*run).checkTables},
 	{"changes", Progress, "A change takes effect once 70% of both tables is connected.", (*run).checkChangesHappen},

@@ -286,6 +286,12 @@ var doctorings = []struct {
 		s.drop(record.Accused, 125_000)
 		s.workload.Faults[5] = workload.Fault{At: 90_000, Action: workload.Heal}
 	}},
+	{"a relay votes, and never catches up", "catches-up", func(s *soundRun) {
+		s.drop(record.Voting, 66_000)
+		s.drop(record.Accused, 125_000)
+		s.workload.Faults[5] = workload.Fault{At: 90_000, Action: workload.Heal}
+		s.Events = append(s.Events, record.Event{At: 66_000, Kind: record.Voted, Validators: []int{0}, Started: 60_000})
+	}},
 	{"a network that never comes back can't excuse itself", "under-attack answered votes-again", func(s *soundRun) {
 		s.drop(record.Voting, 61_000)
 		s.drop(record.Voting, 66_000)

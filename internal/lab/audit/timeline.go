@@ -58,6 +58,10 @@ type life struct {
 	voted millis
 	// waited is for how long the validator did not vote, although it could reach a quorum.
 	waited millis
+	// isBack is set once it has said that it votes, which a relay does only when its ledger node has caught up too.
+	isBack bool
+	// lagged is for how long it was not back, although it could reach a quorum.
+	lagged millis
 }
 
 // change is one entry of the timeline.

@@ -49,6 +49,21 @@ func (r *run) checkVotesAgain(t *Tally) {
 	}
 }
 
+// checkCatchesUp leaves a life that has broken votes-again to that check.
+func (r *run) checkCatchesUp(t *Tally) {
+	var slowest millis
+	for _, life := range r.timeline.lives {
+		if life.voted == never || !life.isBack && life.lagged < returnTime {
+			continue
+		}
+		if t.fails(!life.isBack) {
+			t.example("validator %d restarted at %s and voted, but was in reach of a quorum for %s and never caught up", life.validator, seconds(life.from), seconds(life.lagged))
+		}
+		slowest = max(slowest, life.lagged)
+		t.Note = "worst " + seconds(slowest)
+	}
+}
+
 // checkEvidence checks that only validators that misbehaved are accused. Its cases are the accused validators, and
 // every validator that restarted, since a restart might have led it to sign twice.
 func (r *run) checkEvidence(t *Tally) {

@@ -136,6 +136,7 @@ func (w *world) vote(numbers []int, at millis) {
 	for _, number := range numbers {
 		if v := &w.validators[number]; v.life != nil && v.returning {
 			v.returning, v.lostDisk, v.life.voted = false, false, min(v.life.voted, at)
+			v.life.isBack = true
 		}
 	}
 }
@@ -164,8 +165,11 @@ func (w *world) pass(s span) {
 	couldReturn := isQuorum(p.able) && !p.partitioned
 	for number, v := range w.validators {
 		p.attacked = p.attacked || v.attacker
-		if v.returning && v.life != nil && v.life.voted == never && v.sound() && couldReturn && w.hasStake(number) {
-			v.life.waited += s.until - s.from
+		if v.returning && v.life != nil && v.sound() && couldReturn && w.hasStake(number) {
+			v.life.lagged += s.until - s.from
+			if v.life.voted == never {
+				v.life.waited += s.until - s.from
+			}
 		}
 	}
 	w.periods = append(w.periods, p)
