@@ -39,6 +39,8 @@ func (s *Server) GetAuthorisation(ctx context.Context, request *v1.GetAuthorisat
 	proof, err := s.authorisationFor(token, name{request.Sender, request.Ref})
 	if err != nil && (lagged || s.backend.Ledger.IndexLags()) {
 		err = errIndexing()
+	} else if errors.Is(err, replica.ErrApprovalsUnknown) {
+		err = connect.NewError(connect.CodeUnavailable, fmt.Errorf("%w; ask again later, or ask another that keeps the archive", err))
 	} else if err != nil {
 		err = connect.NewError(connect.CodeNotFound, err)
 	}
@@ -66,19 +68,27 @@ func (s *Server) authorisationFor(token access.Token, of name) ([]byte, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	approvals, err := s.proveApprovals(&in)
+	approvals, err := s.proveApprovals(&in, use.Height)
 	return receipt.AppendApprovals(proof, approvals), err
 }
 
-func (s *Server) proveApprovals(of *instruction.Instruction) (proofs [][]byte, _ error) {
-	for place := range s.backend.Ledger.Approvals(of) {
+// proveApprovals proves all of an instruction's approvals, or fails. newest is the height of its newest leaf.
+func (s *Server) proveApprovals(of *instruction.Instruction, newest uint64) (proofs [][]byte, _ error) {
+	places, err := s.backend.Ledger.Approvals(of, newest)
+	if err != nil {
+		return nil, err
+	} else if len(places) > receipt.MaxApprovals {
+		return nil, fmt.Errorf("the instruction has had %d approvals, and an authorisation holds at most %d; ask for each approval by its own ref", len(places), receipt.MaxApprovals)
+	}
+	for _, place := range places {
 		proof, approval, err := s.receiptAt(place)
-		if err == nil {
-			proof, err = s.proveSigners(proof, &approval)
+		if err != nil {
+			return nil, replica.ErrApprovalsUnknown
 		}
-		if proofs = append(proofs, proof); err != nil || len(proofs) == receipt.MaxApprovals {
-			return proofs, err
+		if proof, err = s.proveSigners(proof, &approval); err != nil {
+			return nil, err
 		}
+		proofs = append(proofs, proof)
 	}
 	return proofs, nil
 }

@@ -95,7 +95,8 @@ func TestEveryRefIsFoundThroughTwoLevelsOfMerging(t *testing.T) {
 	for _, b := range w.blocks {
 		for _, body := range mempool.BodiesOf(b.batches...) {
 			name := refs.NameOf(instruction.NameOf(body))
-			if got, want := a.keeper.Places(0, name.Key), w.plain.FindUse(name).Place; !slices.Equal(got, []replica.Place{want}) {
+			got, searched := a.keeper.Places(0, name.Key)
+			if want := w.plain.FindUse(name).Place; !slices.Equal(got, []replica.Place{want}) || searched < want.Height {
 				t.Fatalf("%s is at %v, and not at %v", name.Ref, got, want)
 			}
 		}

@@ -41,38 +41,47 @@ func newLookUps() lookUps {
 }
 
 // Places implements replica.Older.
-func (r *reader) Places(member uint64, key ledger.RefKey) []replica.Place {
-	counts, began := r.extent.Load().counts, time.Now()
+func (r *reader) Places(member uint64, key ledger.RefKey) (_ []replica.Place, searched uint64) {
+	extent, began := r.extent.Load(), time.Now()
+	counts := extent.counts
 	wanted := placesKey{r.prints.of(key), counts[0]}
 	if places, known := r.places.Peek(wanted); known {
-		return places
+		return places, extent.height
 	}
 	stored, _ := r.allowances.LoadOrStore(member, rate.NewLimiter(1000*lookUpShare, int(lookUpBurst.Milliseconds())))
 	allowance := stored.(*rate.Limiter)
 	if allowance.Tokens() < 1 {
-		return nil
+		return nil, 0
 	}
 	defer func() {
 		for spent := int(time.Since(began).Milliseconds()) + 1; spent > 0; spent -= allowance.Burst() {
 			allowance.ReserveN(time.Now(), min(spent, allowance.Burst()))
 		}
 	}()
-	found, tooLong := make(chan []replica.Place, 1), time.After(lookUpPatience)
+	type answer struct {
+		places   []replica.Place
+		searched uint64
+	}
+	found, tooLong := make(chan answer, 1), time.After(lookUpPatience)
 	select {
 	case r.slots <- struct{}{}:
 	case <-tooLong:
-		return nil
+		return nil, 0
 	}
 	go func() {
-		places, _ := r.places.Get(wanted, func() ([]replica.Place, int, error) { return r.lookUp(counts, wanted.print) })
+		places, err := r.places.Get(wanted, func() ([]replica.Place, int, error) { return r.lookUp(counts, wanted.print) })
 		<-r.slots
-		found <- places
+		if err != nil {
+			found <- answer{places: places}
+		} else {
+			found <- answer{places, extent.height}
+		}
 	}()
 	select {
-	case places := <-found:
-		return places
+	case got := <-found:
+		return got.places, got.searched
 	case <-tooLong:
-		return nil
+		return nil, 0
 	}
 }
 

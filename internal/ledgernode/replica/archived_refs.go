@@ -253,7 +253,15 @@ func refOf(entry refindex.Entry) ledger.Ref {
 // archivedHeight returns the height up to which the archive's index finds every ref of this chain, or 0. A bucket
 // can't prove that it lacks a ref, so it doesn't count.
 func (r *Replica) archivedHeight() uint64 {
-	if index := r.store.ArchivedRefs(); index == nil || index.IsRebuilding() || index.Err() != nil || r.store.Offloaded() > 0 {
+	if r.store.Offloaded() > 0 {
+		return 0
+	}
+	return r.indexedHeight()
+}
+
+// indexedHeight is like archivedHeight, but speaks only of the blocks that have not been left to a bucket.
+func (r *Replica) indexedHeight() uint64 {
+	if index := r.store.ArchivedRefs(); index == nil || index.IsRebuilding() || index.Err() != nil {
 		return 0
 	} else if skipped := r.archived.skipped.Load().Height; skipped > 0 {
 		return min(r.archived.height.Load(), skipped-1)

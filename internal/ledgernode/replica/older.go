@@ -29,7 +29,8 @@ type Older interface {
 	// IsWhole reports whether the bucket has been seen to have all that it is relied on for. It never waits.
 	IsWhole() bool
 	// Places returns where a ref's outcomes may be, newest first. It returns none if it would take too long.
-	Places(member uint64, key ledger.RefKey) []Place
+	// searched is the height up to which it has left none out, or 0.
+	Places(member uint64, key ledger.RefKey) (_ []Place, searched uint64)
 	// MayHaveBooks never waits. OpenBooks fails with store.ErrNotFound if the bucket has no sound file of that day.
 	MayHaveBooks(height uint64) bool
 	OpenBooks(height uint64) (record.Source, error)

@@ -137,7 +137,8 @@ func (r *Replica) allPlaces(view *view, name refs.Name, askBucket bool) iter.Seq
 			return
 		}
 		if older := r.older.Load(); askBucket && older != nil && r.store.Offloaded() > 0 && view.refs.Check(name, 0) != nil {
-			yieldOlder(slices.Clone(older.Places(name.Sender, name.Key)))
+			places, _ := older.Places(name.Sender, name.Key)
+			yieldOlder(slices.Clone(places))
 		}
 	}
 }

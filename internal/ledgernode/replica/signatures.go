@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/mempool"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
 )
@@ -58,13 +59,22 @@ func (r *Replica) SomeSignedBatches(height uint64, first, enough int) ([][]byte,
 // Signatures returns the signatures, and their paths, of a final instruction that used its ref.
 func (r *Replica) Signatures(in *instruction.Instruction) ([]byte, error) {
 	// An instruction that stayed open has several outcomes. Its signatures are in the block of the first.
+	place, leaf := r.firstLeaf(r.view.Load(), in)
+	if leaf == nil {
+		return nil, store.ErrNotFound
+	}
+	return r.signaturesIn(place.Height, leaf.Body)
+}
+
+// firstLeaf returns the leaf with which an instruction used its ref, or nil if that can't be found.
+func (r *Replica) firstLeaf(view *view, in *instruction.Instruction) (Place, *ledger.Leaf) {
 	body := in.AppendBody(nil)
-	for place, leaf := range r.indexedLeaves(r.view.Load(), nameOf(in), true) {
+	for place, leaf := range r.indexedLeaves(view, nameOf(in), true) {
 		if leaf.UsedRef() && bytes.Equal(leaf.Body, body) {
-			return r.signaturesIn(place.Height, body)
+			return place, leaf
 		}
 	}
-	return nil, store.ErrNotFound
+	return Place{}, nil
 }
 
 func (r *Replica) signaturesIn(height uint64, wanted []byte) ([]byte, error) {
