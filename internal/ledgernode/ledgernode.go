@@ -108,7 +108,7 @@ type Config struct {
 	Jobs      job.Runner
 	Listener  Listener
 	// Congested and SpareMemory are as in mempool.Config.
-	Congested   func() stake.Set
+	Congested   func(relay stake.Index) bool
 	SpareMemory func() int
 	// Beside and WhileLoading are as in replica.Config.
 	Beside, WhileLoading func(work func())

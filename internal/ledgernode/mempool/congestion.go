@@ -48,11 +48,27 @@ type congestion struct {
 
 func (s *surroundings) isCongested() bool {
 	if s.Congested != nil && s.now.Sub(s.congestion.lookedAt) >= congestionPoll {
-		if s.congestion.lookedAt = s.now; 2*s.Network.Table.Sum(s.Congested()) > s.Network.Table.Sum(s.mesh) {
+		if s.congestion.lookedAt = s.now; s.isMostStakeCongested() {
 			s.congestion.foundAt = s.now
 		}
 	}
 	return s.now.Sub(s.congestion.foundAt) < congestionMemory
+}
+
+// isMostStakeCongested asks about the largest relays first, and stops once the rest can't change the answer. Each link takes a system call.
+func (s *surroundings) isMostStakeCongested() bool {
+	table := s.Network.Table
+	total := table.Sum(s.mesh)
+	congested, unasked := uint64(0), table.Sum(stake.SetOf(s.others...))
+	for _, relay := range s.othersByStake {
+		if congested > total/2 || congested+unasked <= total/2 {
+			break
+		}
+		if unasked -= table.Of(relay); s.Congested(relay) {
+			congested += table.Of(relay)
+		}
+	}
+	return congested > total/2
 }
 
 // A pace is the load that a batcher may queue for one cut.

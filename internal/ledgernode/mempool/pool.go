@@ -31,6 +31,7 @@
 package mempool
 
 import (
+	"cmp"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -112,8 +113,8 @@ type Config struct {
 	HasStandby bool
 	// CatchingUp reports whether the relay is fetching final blocks in bulk, and making progress.
 	CatchingUp func(now time.Time) bool
-	// Congested, if not nil, returns the relays on whose links packets are being queued or lost.
-	Congested func() stake.Set
+	// Congested, if not nil, reports whether packets are being queued or lost on the link to a relay.
+	Congested func(relay stake.Index) bool
 	// TrueTime corrects a reading of the clock, so that it can be compared with a deadline or a block's time.
 	TrueTime func(now time.Time) time.Time
 	Store    Store
@@ -143,9 +144,9 @@ type surroundings struct {
 	Config
 	limits limits
 	random *rand.Rand
-	// others are the other relays, and mesh is all of them.
-	others []stake.Index
-	mesh   stake.Set
+	// others are the other relays, and mesh is all of them. othersByStake has the largest first.
+	others, othersByStake []stake.Index
+	mesh                  stake.Set
 	// now is the time of the event that is being handled, or else of the last event.
 	now, startedAt time.Time
 	// turnaround is a moving average of the time that a trivial job takes.
@@ -242,6 +243,7 @@ func (p *Pool) Follow(now time.Time, network *chain.Network, relays []stake.Inde
 	before := p.mesh
 	p.now, p.Network, p.limits, p.mesh = now, network, newLimits(network), stake.SetOf(relays...)
 	p.others = slices.DeleteFunc(slices.Clone(relays), func(relay stake.Index) bool { return relay == p.Self })
+	p.othersByStake = slices.SortedStableFunc(slices.Values(p.others), func(a, b stake.Index) int { return cmp.Compare(network.Table.Of(b), network.Table.Of(a)) })
 	p.routes.redraw()
 	p.spreader.flights = nil // Their groups are no more.
 	p.list(slices.DeleteFunc(slices.Clone(p.others), before.Has)...)

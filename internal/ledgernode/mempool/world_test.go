@@ -410,14 +410,13 @@ func (n *node) Send(to stake.Index, payload []byte) bool {
 	return true
 }
 
-func (n *node) congested() (links stake.Set) {
-	for _, other := range n.relays {
-		queued := timer.Later(n.sharedUntil, timer.Later(n.sendingUntil, other.sendingUntil)).Sub(n.now)
-		if other != n && (queued > 100*ms || n.feigning.Has(other.index)) {
-			links.Add(other.index)
-		}
+func (n *node) congested(relay stake.Index) bool {
+	at := slices.IndexFunc(n.relays, func(other *node) bool { return other.index == relay })
+	if at < 0 || n.relays[at] == n {
+		return false
 	}
-	return links
+	queued := timer.Later(n.sharedUntil, timer.Later(n.sendingUntil, n.relays[at].sendingUntil)).Sub(n.now)
+	return queued > 100*ms || n.feigning.Has(relay)
 }
 
 func (n *node) Region(relay stake.Index) string { return string(rune('a' + relay%3)) }

@@ -36,14 +36,16 @@ func (p path) isCongested() bool {
 	return p.quietFor < inUseTime && (p.losing || p.queueing > maxQueueing)
 }
 
-// Congested returns the peers on whose links packets are being queued or lost.
-func (t *Transport) Congested() (peers stake.Set) {
-	for _, each := range t.allLinks() {
-		if found, known := pathOf(each.socket()); known && found.isCongested() {
-			peers.Add(each.peer)
-		}
+// Congested reports whether packets are being queued or lost on the link to a peer.
+func (t *Transport) Congested(peer stake.Index) bool {
+	t.linking.RLock()
+	l := t.links[peer]
+	t.linking.RUnlock()
+	if l == nil {
+		return false
 	}
-	return peers
+	found, known := pathOf(l.socket())
+	return known && found.isCongested()
 }
 
 // Congestion estimates the share of the links in use on which packets are being queued or lost. A peer's kernel acknowledges
