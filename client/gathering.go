@@ -162,7 +162,7 @@ func (c *Client) depart(g *gathering) {
 
 // findHeldUp notes the senders whose instructions come faster than the network takes them. Behind an envelope that has found
 // no room, a gathering waits for as long as that takes. Behind one that is nearly late while blocks are slow, it waits for
-// about a block, so that the relays are never left without work. No outage makes one so old, and nor does an attack as a rule.
+// about a block, so that the relays are never left without work. No outage makes one so old, but slow votes do: see gatheringLimit.
 func (c *Client) findHeldUp(now time.Time) {
 	clear(c.heldUp)
 	isSlow := c.cadence.slowness(now) > 0
@@ -172,9 +172,19 @@ func (c *Client) findHeldUp(now time.Time) {
 		case s.foundNoRoom && !s.isReplicated:
 			c.heldUp[s.sender] = math.MaxInt64
 		case isSlow && s.disputed == 0 && now.Sub(time.UnixMilli(s.submittedAt)) > overloadedWait:
-			c.heldUp[s.sender] = max(c.heldUp[s.sender], longestGap)
+			c.heldUp[s.sender] = max(c.heldUp[s.sender], c.gatheringLimit(longestGap, now))
 		}
 	}
+}
+
+// gatheringLimit shortens a wait for the next block, once nobody can tell when that opens. Rows that are kept here then miss blocks
+// that would have had room for them, and each of those costs a slow pair. If relays have no room, large envelopes matter more.
+// journal/rows-in-slow-pairs.md has the measurements.
+func (c *Client) gatheringLimit(usual time.Duration, now time.Time) time.Duration {
+	if c.cadence.gaps[0] <= max(longestGap, 2*c.cadence.interval) || c.patience.isCongested(now) {
+		return usual
+	}
+	return min(usual, slowGathering)
 }
 
 // regather puts a sender's small envelopes that have found no room back in its gathering, all but the oldest. Each would
@@ -206,7 +216,7 @@ func (c *Client) regather() {
 func (c *Client) waitsForLastCall(g *gathering, now time.Time) bool {
 	gap, left, slowness := c.cadence.gap(), c.cadence.untilBlock(now.Add(c.lastCall())), c.cadence.slowness(now)
 	isKept := slowness < slowDecision && c.cadence.gaps[0] < max(c.cadence.interval, pacedInterval)*9/8 && left > gap*15/100 && left < gap*40/100
-	return slowness > 0 && !isKept && !g.signed && !g.ahead && c.senders[g.sender] > 0 && now.Sub(g.beganAt) < gap &&
+	return slowness > 0 && !isKept && !g.signed && !g.ahead && c.senders[g.sender] > 0 && now.Sub(g.beganAt) < c.gatheringLimit(gap, now) &&
 		left < gap*3/4 && c.areRelaysBusy(now)
 }
 

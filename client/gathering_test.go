@@ -247,3 +247,42 @@ func TestASmallGatheringLeavesOnceALaterOneOfItsSenderHas(t *testing.T) {
 		}
 	}
 }
+
+// A client kept rows for 4 s at a time while votes were slow, and they missed blocks that had room for them (bug 1786).
+func TestRowsAreKeptOnlyBrieflyWhileBlocksAreFarApartAndRelaysHaveRoom(t *testing.T) {
+	const gap = 6 * time.Second
+	for name, test := range map[string]struct {
+		age         time.Duration
+		isCongested bool
+		want        time.Duration
+	}{
+		"behind an old envelope":   {8 * time.Second, false, slowGathering},
+		"for the last call":        {0, false, slowGathering},
+		"behind one, without room": {8 * time.Second, true, longestGap},
+	} {
+		c, start := offlineClient(), time.UnixMilli(1_800_000_000_000)
+		for pair := range time.Duration(3) {
+			made := start.Add((pair - 3) * gap)
+			c.advance(&receipt.Block{Height: uint64(1 + 2*pair), Time: uint64(made.UnixMilli())}, made.Add(gap))
+		}
+		if test.isCongested {
+			c.patience.congestedAt = start
+		}
+		c.senders.count(0, 1)
+		c.links[0].noteDelay(500*time.Millisecond, start)
+		c.queue = []*submission{{outstanding: 1, submittedAt: start.Add(-test.age).UnixMilli()}}
+		c.findHeldUp(start)
+		var longest time.Duration
+		for phase := time.Duration(0); phase < longestGap; phase += reviewInterval {
+			g := &gathering{beganAt: start.Add(phase)}
+			kept := time.Duration(0)
+			for kept < c.heldUp[0] || c.waitsForLastCall(g, g.beganAt.Add(kept)) {
+				kept += reviewInterval
+			}
+			longest = max(longest, kept)
+		}
+		if longest != test.want {
+			t.Errorf("%s: rows are kept for up to %v, want %v", name, longest, test.want)
+		}
+	}
+}

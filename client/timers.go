@@ -19,6 +19,8 @@ const (
 	pacedInterval, shortestDeparture = 2 * time.Second, 125 * time.Millisecond
 	// longestGap is the most that the client expects between two blocks, unless the configured interval is longer.
 	longestGap = 4 * time.Second
+	// slowGathering is how long instructions wait to share an envelope while blocks are further apart than that, and relays have room.
+	slowGathering = 2 * time.Second
 	// overloadedWait is how old an instruction must be to hold its sender's later ones up.
 	overloadedWait = 7 * time.Second
 	// contextCheck is how often a gathering that waits behind a backlog looks whether a caller has given up.
