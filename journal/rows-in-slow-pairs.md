@@ -30,7 +30,9 @@ These are runs of `tidelab sim play`, in seconds, as median / p99 / worst. We ha
 | | 7 | 12.7 / 17.9 / 20.4 | 11.6 / 16.5 / 18.1 |
 | Full cores, weight 1.3 and slowness 4.4 | 1 | 21.8 / 37.5 / 40.0 | 22.0 / 37.8 / 40.3 |
 | | 2 | 15.5 / 30.1 / 31.0 | 16.9 / 30.1 / 31.1 |
-| Weight 0.6 and slowness 4.8 | 2 | 14.0 / 20.7 / 22.9 | 13.8 / 20.7 / 22.9 |
+| Weight 1 and slowness 4.2 | 2 | 27.6 / 40.6 / 41.4 | 24.4 / 37.2 / 38.3 |
+| Weight 0.6 and slowness 4.8 | 1 | 29.6 / 44.9 / 47.3 | 30.1 / 45.8 / 48.2 |
+| | 2 | 14.0 / 20.7 / 22.9 | 13.8 / 20.7 / 22.9 |
 | Overload, weight 7 | 1 | 14.7 / 21.9 / 24.0 | 14.7 / 24.8 / 29.2 |
 | | 2 | 18.6 / 29.6 / 30.6 | 18.5 / 28.7 / 29.9 |
 | | 3 | 13.4 / 20.4 / 25.5 | 13.7 / 20.6 / 21.5 |
