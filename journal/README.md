@@ -1174,6 +1174,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1771](bugs/bug-1771-a-slow-block-has-copies-batched-again.md) | a slow block has copies batched again | mended |
 | [1772](bugs/bug-1772-slow-votes-turn-desks-away.md) | slow votes turn desks away | mended |
 | [1775](bugs/bug-1775-later-rows-overtake-a-hold.md) | a file's later rows overtake its hold | mended |
+| [1790](bugs/bug-1790-an-authorisation-lacks-its-approver.md) | an authorisation silently lacks its approver | mended |
+| [1791](bugs/bug-1791-the-audit-passes-a-relay-that-never-catches-up.md) | the audit passes a relay that never catches up | mended |
 | [1795](bugs/bug-1795-a-repaired-validator-stayed-shed.md) | a repaired validator stayed shed, and the chain then stalled for good with 70% | mended |
 
 | What no design can mend | |

@@ -77,14 +77,15 @@ func TestRowsAreOnTimeOnBusyCoresWhileAFifthLiesAndFloods(t *testing.T) {
 		workload.Fault{At: 1_000, Action: workload.Byzantine, Behaviour: workload.LieAndFlood, Validators: []int{2, 3}})
 }
 
-// The relay can follow 9,000 rows a second on its 0.15 core, since it does come back, if only after this run has ended.
+// The relay can follow 9,000 rows a second on its 0.15 core, since it does come back while they flow.
 func TestARelayThatIsShortOfCoresIsBackWithinTwentySeconds(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
-	if openbug.Fails(t, 1300, `was back after [0-9]`) {
+	if openbug.Fails(t, 1300, `was back after [0-9m.]+s`) {
 		return
 	}
 	relay := []int{0}
-	play := playOf(5, 85*time.Second, workload.Fault{At: 1_000, Action: workload.Starve, Validators: relay, Cores: 0.15},
+	play := playOf(5, 240*time.Second, workload.Fault{At: 1_000, Action: workload.Starve, Validators: relay, Cores: 0.15},
 		workload.Fault{At: 2_000, Action: workload.Kill, Validators: relay}, workload.Fault{At: 27_000, Action: workload.Restart, Validators: relay})
 	play.Parameters, play.Version = withRelays(5), genesis.Version4 // With the draws of version 5, the run ends before it is back.
 	play.Costs.Weigh(30)
