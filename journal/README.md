@@ -25,6 +25,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [looking-at-the-cores](looking-at-the-cores.md) | Stretching and shortening waits during a slow round |
 | [seconders](seconders.md) | A second relay's word against censors, and what it costs |
 | [sending-in-a-stall](sending-in-a-stall.md) | What clients send while the chain stands |
+| [rows-in-slow-pairs](rows-in-slow-pairs.md) | Why rows missed a block when pairs were slow, and what is left on the crowded day |
 | [slow-votes](slow-votes.md) | A relay's window that spans a slow pair |
 | [recording-version-4](recording-version-4.md) | A recorded network and recorded days, so that no fix changes a released result |
 | [agents-log](agents-log.md) | A log of payments, and bonds that return only on evidence |
@@ -1174,6 +1175,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1771](bugs/bug-1771-a-slow-block-has-copies-batched-again.md) | a slow block has copies batched again | mended |
 | [1772](bugs/bug-1772-slow-votes-turn-desks-away.md) | slow votes turn desks away | mended |
 | [1775](bugs/bug-1775-later-rows-overtake-a-hold.md) | a file's later rows overtake its hold | mended |
+| [1785](bugs/bug-1785-every-link-is-polled-for-congestion.md) | every link is polled for congestion | mended |
+| [1786](bugs/bug-1786-rows-wait-at-the-desk-while-votes-are-slow.md) | rows wait at the desk while votes are slow | mended |
 | [1790](bugs/bug-1790-an-authorisation-lacks-its-approver.md) | an authorisation silently lacks its approver | mended |
 | [1791](bugs/bug-1791-the-audit-passes-a-relay-that-never-catches-up.md) | the audit passes a relay that never catches up | mended |
 | [1795](bugs/bug-1795-a-repaired-validator-stayed-shed.md) | a repaired validator stayed shed, and the chain then stalled for good with 70% | mended |

@@ -62,7 +62,7 @@ A relay also [no longer gives up a checkpoint](bugs/bug-1519-a-start-starves-on-
 | A proposer or a flood keeps blocks late | Waiting is repaid second for second, after 30 s at most |
 | A desk needs a history that has a hole | Its read fails as before, and that resumes the mending |
 | A retry's ref has not been recalled | It is told to look in its history, as before, and refs are recalled as far back as that one. Resuming all would have undone the gain, since every day has some retries |
-| An authorisation would lack an approval that has not been recalled | The node says that it can't tell yet, and recalls all. Our first version missed this |
+| An authorisation would lack an approval that has not been recalled | The node says that it can't tell yet, and recalls all. Our first version missed this. The second refused every authorisation in a pause, which failed a test on a busy machine. Since [bug 1790](bugs/bug-1790-an-authorisation-lacks-its-approver.md), only one that lacks something is refused |
 | A hole's first block is pruned meanwhile | A hole that is half as old as the kept history doesn't wait |
 | The archive's queue of refs overflows, which triples the work | It doesn't wait beyond half full |
 

@@ -12,4 +12,6 @@
 
 **Not tried.** In a profile of 125 samples of a relay on 0.09 core, replaying had 31% and desks' handshakes 16%.
 
+The marked test's relay is back when it first gains on a checkpoint, so small changes move that by a minute: in runs of 240 s it took from 88 to 158 s, with no trend.
+
 **Test.** `TestARelayThatIsShortOfCoresIsBackWithinTwentySeconds` is expected to fail. Its simulated relay has 0.15 core at 9,000 rows a second, and is not back within the run's last 58 s. On real processes, play `starve` with a `restart` in `tidelab bench`, at a little under the cores that a ledger node takes to follow.

@@ -32,10 +32,7 @@ func (s *Server) GetAuthorisation(ctx context.Context, request *v1.GetAuthorisat
 		return nil, err
 	}
 	defer release()
-	if s.backend.Ledger.WantAllRefs() {
-		return nil, errIndexing()
-	}
-	lagged := s.backend.Ledger.IndexLags()
+	lagged := s.backend.Ledger.WantAllRefs() || s.backend.Ledger.IndexLags()
 	proof, err := s.authorisationFor(token, name{request.Sender, request.Ref})
 	if err != nil && (lagged || s.backend.Ledger.IndexLags()) {
 		err = errIndexing()

@@ -31,7 +31,7 @@ func (r *Replica) mayRefsWait() bool {
 	return r.pause.isOn.Load() && !r.pause.wantsAllRefs.Load() && (missed == nil || len(r.view.Load().places.Find(*missed)) > 0)
 }
 
-// WantAllRefs is for a reader that could not tell if it had found only some of the leaves that it needs. It reports whether
+// WantAllRefs is for a reader that may need leaves of any age. It reports whether
 // any are yet to be recalled in a pause, and has that go on.
 func (r *Replica) WantAllRefs() (mustWait bool) {
 	r.pause.wantsAllRefs.Store(true)
