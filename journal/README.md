@@ -1088,7 +1088,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1515](bugs/bug-1515-a-power-cut-leaves-relays-on-standbys.md) | after a power cut, validators choose their standbys, and desks reach nobody | **open** |
 | [1516](bugs/bug-1516-a-slow-block-makes-twins-replace-each-other.md) | one slow block makes twins replace each other again and again | **open** |
 | [1517](bugs/bug-1517-the-chain-stalls-beside-a-ready-standby.md) | the chain stalls beside a ready standby | **open** |
-| [1518](bugs/bug-1518-a-false-replicated-costs-two-blocks.md) | a censor that says "replicated" costs a row two blocks | mended |
+| [1518](bugs/bug-1518-a-false-replicated-costs-two-blocks.md) | a censor that says "replicated" costs a row two blocks | **open** |
 | [1519](bugs/bug-1519-a-start-starves-on-a-full-machine.md) | a start starves on a full machine, and a starved node gives up its checkpoint | mended |
 | [1520](bugs/bug-1520-repair-has-no-bound-in-time.md) | repair has no bound in time, and a gap hides all below it | **open** |
 | [1521](bugs/bug-1521-a-rolled-back-relay-proposes-twice.md) | a relay that is rolled back in a stall proposes twice, though its peers remember | **open** |
@@ -1180,6 +1180,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1790](bugs/bug-1790-an-authorisation-lacks-its-approver.md) | an authorisation silently lacks its approver | mended |
 | [1791](bugs/bug-1791-the-audit-passes-a-relay-that-never-catches-up.md) | the audit passes a relay that never catches up | mended |
 | [1795](bugs/bug-1795-a-repaired-validator-stayed-shed.md) | a repaired validator stayed shed, and the chain then stalled for good with 70% | mended |
+| [1796](bugs/bug-1796-a-flood-in-a-stall-makes-huge-blocks.md) | one member's backlog from a stall makes huge blocks | **open** |
 
 | What no design can mend | |
 |---|---|

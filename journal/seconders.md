@@ -64,8 +64,32 @@ We kept the last, since an overload must not feed itself. From 144 relays on the
 
 The TypeScript client takes nobody's word: it adds a node every 0.64 s until it has a receipt. An observer forwards through the Go client, and so has its relays seconded. Its own word is not, since a second observer would have the rows batched again.
 
+## Why rows are still late
+
+The runs above were too few. An independent model-run test of the first case, with a fifth censoring and round trips of 600 ms, had late rows in four runs of four. We ran it again with every desk traced. The host had a load of 150 to 240, so no row of this table is a fair comparison with another.
+
+| | Late rows | Worst wait, s |
+|---|---|---|
+| As it is, not traced | 0 | 7.1 |
+| The same with no censors | 0 | 6.4 |
+| As it is | 6 | 12.4 |
+| As it is, three runs at once, as the host's load leapt | 16,023; 1,342; 8,904 | 19.6, 13.1, 14.5 |
+| Trial 1: relays that are slow to answer have as many seconders as others | 0, 128 | 8.4, 10.9 |
+| Trial 2: three seconders whenever blocks are slow, and none waits for the tail | 0, 0 | 8.4, 8.9 |
+
+Most late rows of the three bad runs were sent just as blocks slowed to 4 to 6 s apart, and many of those missed no block. The other traces that we read show these causes.
+
+- **No seconder.** Until a desk has caught a relay, it has none if two blocks in a row seemed quick, or if relays are slow to answer and there are under 48. In one run that held for a quarter of the words before a catch. Some desks had caught nobody 20 s after the censors began. The number is fixed when the word is given, so a later catch doesn't help what is on its way.
+- **Liars second each other.** With 27 relays there are two seconders before a catch. One envelope of 128 rows met three liars in turn. Only a third seconder is drawn from outside the batchers.
+- **A seconder is asked late.** One was sent its copy 2.6 s after the lie. That is probably `awaitsTail`, which holds copies back while the desk reads a block.
+
+Rows that share a ref are often the worst. The bench sends those `Via` a fixed relay, so they probably go on meeting liars that the desk has doubted but not caught. We saw no late row that had been signed again after an objection.
+
+Trial 2 is where to go on. It drops the limit that keeps an overload from feeding itself, so it must first be measured on full cores.
+
 ## What is left
 
+- Bug 1518 stays open, for those causes.
 - While blocks are quick, the first lie still costs a block, or two for an envelope that left at the last call.
 - Bug 299 stays open: on full cores, censors still make rows late.
 - The peak day's slowest 1% are not reached. No relay lies there, and the simulated peak day is the same to the byte.

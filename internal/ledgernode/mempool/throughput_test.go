@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 func TestASlowRelaysWindowFollowsTheChain(t *testing.T) {
@@ -32,5 +33,20 @@ func TestASlowRelaysWindowFollowsTheChain(t *testing.T) {
 	}
 	if got := windowAfter(ms, 20); got > 5*load {
 		t.Errorf("blocks that came together have made it %d", got)
+	}
+}
+
+// One long job may be a pause of the process. Several in a row are the relay's speed.
+func TestBlocksThatTakeLongToExecuteShrinkTheWindow(t *testing.T) {
+	if openbug.Fails(t, 1796, "the window would take") {
+		return
+	}
+	const load, took = 8 * MaxSize, 8 * second
+	pool := newStalledWorld(t, 2).relays[0].pool
+	for range 5 {
+		pool.Executed([]*Batch{{Load: load}}, took)
+	}
+	if needed := took * time.Duration(pool.window()) / load; needed > windowTime {
+		t.Errorf("after five blocks of %v each, the window would take %v to execute", took, needed)
 	}
 }
