@@ -11,6 +11,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 |---|---|
 | [testing-release-0.4](testing-release-0.4.md) | What each test found, by rank, and how much of that a fix had caused |
 | [climbs](climbs.md) | A black start, a crowded day and an upgrade at full size: where their time went, and what the cures gained |
+| [timing-the-climbs](timing-the-climbs.md) | The last release against the cures, three times each on one machine: gains, costs and the worse runs |
 | [transfers-first](transfers-first.md) | A settlement clock that yields to a backlog, with a floor |
 | [a-long-agenda](a-long-agenda.md) | Rows and undoing that cost no more behind a night |
 | [first-blocks](first-blocks.md) | Why the first blocks after a stall were wasted, and stopping a block that has lost |
