@@ -16,6 +16,8 @@ At first that was all. A later model-run test sent a hold each 50 ms. One to thr
 
 **Open.** A rationed member's request of over 32 transfers still stays at the desk though none would wait, and can miss a cut-off. So can a smaller one that shares a client with the backlog. Two remedies were weighed, and neither was built. To raise the 32 only moves the limit, and lets a flood through in small requests. To ration by account and asset is right, but the ledger must then tell relays which positions make transfers wait, relays must decode bodies before they check signatures, and the client must keep a line for each. `TestARationedMembersDeliveriesThatWouldNotWaitAreTaken` is expected to fail.
 
+An independent model-run test found that a hold which is sent just as its trade is answered can wait 10 to 13 s, and come too late. The client remembers an answered trade as pending for up to 1 s, and decides only once whether a hold goes ahead. That case has no test of its own.
+
 A hold also still waits behind a request about its own trade, in a forwarded envelope, or if over 1,023 are gathered at once. Other requests, such as a cancellation or a revocation, don't pass their client's backlog: give them by a command of their own.
 
 **Why the rations stay.** Without them the same load never let the clock catch up, and over a million covered payments were refused. What is left needs a cut-off within the backlog, and strikes only the member that is rationed.

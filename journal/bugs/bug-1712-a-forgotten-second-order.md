@@ -13,3 +13,5 @@
 **Cost.** The owner must make a `.refused` file for an order that is rejected after the log was lost or restored. So it must for one that release 0.3 sent, since its directory looks like a restored backup. A snapshot of a whole volume doesn't show as restored, which is bug 1711.
 
 **Test.** `TestNoMixOfBackupsLetsTheFirstOrdersRejectionReturnTheBonds` and `TestASecondOrderIsHeededWhenBothTheLogAndTheFoldersLackIt`.
+
+**A third test** found one more way: while a restart of the network had given the trade up, the search for payments with no open lock took the rejection. Every finding now passes the same check as it is logged. `TestAnOlderOrdersRejectionDoesNotCountWhileItsTradeIsGivenUp` shows it. No one else has tried that last fix.

@@ -473,3 +473,25 @@ func TestNoMixOfBackupsLetsTheFirstOrdersRejectionReturnTheBonds(t *testing.T) {
 		}
 	}
 }
+
+// Bug 1712.
+func TestAnOlderOrdersRejectionDoesNotCountWhileItsTradeIsGivenUp(t *testing.T) {
+	inOffice(t, 0, func(o *office) {
+		before := o.bonds.newestHeight()
+		d, _ := o.orderTwice()
+		o.kill()
+		o.restore("agent", "agent-backup")
+		o.restore("bank", "backup")
+		os.Remove(o.path("bank", "outbox", d.id+".pacs.009.xml"))
+		o.bonds.restart(before)
+		o.answer(d, "", rejection("AC04"))
+		o.start()
+		o.wait(time.Minute)
+		o.expectNamed(d, undoneTrade)
+		o.send(d, d.side.Ref)
+		o.wait(time.Minute)
+		if locks := o.locksOf(d); locks[instruction.Returned] > 0 {
+			o.Errorf("its locks are %v", locks)
+		}
+	})
+}

@@ -173,14 +173,19 @@ func (w *worker) search(ctx context.Context, last *entry, d Doubt) error {
 	if err != nil || found.Stage == "" || last != nil && found.Stage == last.Stage {
 		return errors.Join(errors.New(d.Why), err)
 	}
-	// A message may have been followed by another, which the folders can have forgotten too. Without a route it may be a message.
-	if found.Stage == refused && (next.Route.Books == booksOfFolders || next.Route.Books == "") {
+	if next.mayBeOvertaken(found) {
 		w.await(unsureRejection)
 		return errors.New(unsureRejection.Why)
 	}
 	next.Finding, next.IsStale = found, !found.Stage.isFinal()
 	_, err = w.payments.replace(last, next)
 	return err
+}
+
+// mayBeOvertaken reports whether a refusal may be that of a message which another has followed. The folders can have forgotten
+// that one too. Without a route the payment may be a message.
+func (e *entry) mayBeOvertaken(found Finding) bool {
+	return e.IsStale && found.Stage == refused && (e.Route.Books == booksOfFolders || e.Route.Books == "")
 }
 
 func (w *worker) pay(ctx context.Context, last *entry) error {
@@ -194,6 +199,9 @@ func (w *worker) pay(ctx context.Context, last *entry) error {
 
 // enter logs what the other system has said of a payment.
 func (a *Agent) enter(last *entry, found Finding) error {
+	if last.mayBeOvertaken(found) {
+		return errors.New(unsureRejection.Why)
+	}
 	next := *last
 	next.Finding, next.IsStale, next.IsUndone = found, false, last.IsUndone && found.Stage != paid
 	_, err := a.payments.replace(last, next)

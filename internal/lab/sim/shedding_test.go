@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/devnet/workload"
 	"github.com/tidewater-clearing/tidewater/internal/lab/adversary"
 	"github.com/tidewater-clearing/tidewater/internal/p2p/health"
@@ -66,6 +67,27 @@ func TestAShedValidatorThatIsRestartedVotesWithinTenSeconds(t *testing.T) {
 				t.Error("it is not back")
 			}
 		})
+	}
+	must.Get(w.play.run())
+}
+
+// There a validator may be repaired with release 0.3, which never says that it has just started.
+func TestInVersion4AnOffenderIsBackWithoutAWord(t *testing.T) {
+	testkit.Slow(t)
+	t.Parallel()
+	play := playOf(10, 45*time.Second)
+	play.Version = genesis.Version4
+	w := must.Get(play.newWorld(1))
+	w.expectLiars()
+	w.play.atZero = func() {
+		shedByAll(w, peer.StartTime, []int{0})
+		for after, isBanned := range map[time.Duration]bool{time.Second: true, 10 * time.Second: false} {
+			w.after(peer.StartTime+after, func() {
+				if last := w.relays[len(w.relays)-1].process; last.isBanned(last.link(0)) != isBanned {
+					t.Errorf("%v after its offence, it is banned: %t", after, !isBanned)
+				}
+			})
+		}
 	}
 	must.Get(w.play.run())
 }

@@ -102,9 +102,6 @@ func (l *link) ban(now time.Time, length time.Duration) bool {
 	if !l.banned.Begin(now, length) {
 		return false
 	}
-	if !l.tellsStarts {
-		l.banned.Shorten(now)
-	}
 	l.nextDial, l.relented = now.Add(health.BanTime), make(chan struct{})
 	l.hangUpLocked()
 	return true

@@ -88,14 +88,3 @@ func TestAShedPeerThatHasJustStartedIsBackEarlyHoweverOftenItHasSaidSo(t *testin
 	next(t, r.events[0])
 	expectBackEarly(t, r)
 }
-
-func TestAShedPeerWhoseBuildTellsOfNoStartIsBackEarly(t *testing.T) {
-	r, _ := behindProxy(t)
-	r.Transports[1].Age()
-	r.Transports[1].Keep([]stake.Index{0})
-	next(t, r.events[0])
-	r.Transports[0].TakeForRelease03(1)
-	r.Transports[0].Shed(1, "test")
-	next(t, r.events[0])
-	expectBackEarly(t, r)
-}

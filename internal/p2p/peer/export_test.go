@@ -22,11 +22,3 @@ func (t *Transport) Age() { t.madeAt = t.madeAt.Add(-StartTime) }
 
 // Thrift has a transport ask for nods as one with many links does.
 func (t *Transport) Thrift() { t.kept.Store(FewLinks + 1) }
-
-// TakeForRelease03 has a transport take a connected peer for one that never says that it has just started.
-func (t *Transport) TakeForRelease03(peer stake.Index) {
-	l := t.link(peer)
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.tellsStarts = false
-}

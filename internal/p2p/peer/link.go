@@ -72,8 +72,6 @@ type link struct {
 	nextDial     time.Time
 	introducedAt time.Time
 	banned       Ban
-	// tellsStarts says that the peer's build, which has asksMark, would say so after a restart.
-	tellsStarts bool
 	// relented is closed, and replaced, when a ban is shortened.
 	relented chan struct{}
 	// failedDials counts the dials that have failed or been hung up on, so that each dial tries the peer's next address.
@@ -277,7 +275,6 @@ func (l *link) attach(s *stream, from origin, silent *connection) {
 				l.retireLocked(silent)
 			}
 			l.install(c)
-			l.tellsStarts = c.asks
 			l.reviewLocked() // The directory may have changed during the handshake.
 			l.down, l.refused = false, false
 		}

@@ -16,6 +16,9 @@ const WholeTableValidatesAfterEmergency Rule = 5
 // DigestsAreGathered has a few relays pass the digests of nonces on, in a message of their own. Before, each went to every relay.
 const DigestsAreGathered Rule = 5
 
+// OffendersAreShed keeps a faulty peer out for longer than 7 s. Before, it may be repaired with a build that never says that it has started.
+const OffendersAreShed Rule = 5
+
 // Version 5: signatures, refs and rights.
 
 // AliasesHaveNoInitials lets no pattern of accounts fit an alias by its first letters. Before, A* fitted them all.

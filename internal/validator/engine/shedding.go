@@ -5,6 +5,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/machine/timer"
 	"github.com/tidewater-clearing/tidewater/internal/p2p/peer"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/rule"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/overlay/quota"
 )
@@ -60,6 +61,10 @@ func (s *shedding) deadline() time.Time { return timer.Earlier(s.recallAt, s.las
 
 func (e *Engine) shed(now time.Time, offender stake.Index, reason string) {
 	e.health.Ban(offender, now)
+	if !rule.OffendersAreShed.HoldsIn(e.config.History.Latest().Version) {
+		e.config.Transport.Ban(offender, reason)
+		return
+	}
 	e.shedding.noteShed(now)
 	e.config.Transport.Shed(offender, reason)
 }
