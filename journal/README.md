@@ -1111,7 +1111,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1546](bugs/bug-1546-a-killed-gateway-rejects-a-timely-link.md) | a killed gateway rejects a link that came in time | mended |
 | [1547](bugs/bug-1547-a-repeat-failed-like-a-refusal-without-the-agent.md) | with the agent down, a repeat failed like a refusal | mended |
 | [1548](bugs/bug-1548-open-links-slow-the-whole-gateway.md) | open linked trades slow the whole gateway | mended |
-| [1549](bugs/bug-1549-remarks-swallow-a-line-or-an-amount.md) | a column of remarks swallows a line, or most of an amount | mended |
+| [1549](bugs/bug-1549-remarks-swallow-a-line-or-an-amount.md) | a column of remarks swallows a line, or most of an amount | **open** |
 | [1550](bugs/bug-1550-an-allegement-gives-a-date-that-its-side-lacks.md) | an allegement gives a settlement date that its side lacks | mended |
 | [1551](bugs/bug-1551-a-check-passes-a-bucket-that-cannot-be-restored.md) | `bucket check` passed a bucket that could not be restored | mended |
 | [1552](bugs/bug-1552-restart-lost-forgets-an-earlier-restart.md) | after two restarts, `restart lost` vouched for heights that the first had undone | mended |

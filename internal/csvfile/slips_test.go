@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 // A typedFile is what its author wrote, and the rows that were meant.
@@ -93,6 +95,17 @@ func TestATypedFileIsReadAsItsAuthorMeantOrRefused(t *testing.T) {
 		if rows, err := readTyped(file.text); err == nil && !slices.Equal(rows, file.meant) || err != nil && !slips {
 			faults++
 			t.Errorf("%q is read as %q, %v", file.text, rows, err)
+		}
+	}
+}
+
+func TestNoAmountIsCutAtItsCommaBecauseWordsFollowIt(t *testing.T) {
+	if openbug.Fails(t, 1549, "is read as") {
+		return
+	}
+	for _, amount := range []string{"1,497.50 EUR", "1,497.-"} {
+		if rows, err := readTyped("ref,give_up,quantity,amount,remarks\nT-1,,5000," + amount + "\n"); err == nil {
+			t.Errorf("%s is read as %v", amount, rows)
 		}
 	}
 }

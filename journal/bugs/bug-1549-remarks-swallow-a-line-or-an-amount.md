@@ -1,5 +1,7 @@
 # Bug 1549: a column of remarks swallows a line, or most of an amount
 
+**Open.** A third test found that words after the number still hide the slip: under `amount,remarks`, `1,497.50 EUR` and `1,497.-` are read as 1.00. The rule asks that the whole next field be the rest of a number. To ask only that it begin so would refuse more sound remarks, and was not tried. `TestNoAmountIsCutAtItsCommaBecauseWordsFollowIt` is expected to fail.
+
 **Found by** an independent model-run test of the clients.
 
 **How it showed.** In a typed file, two ditto marks (`"`) as remarks make the second line a part of the first one's remark. And `1,497.50` just before an empty remark pays 1.00. `submit` has status 0, though its totals show it.
