@@ -15,7 +15,7 @@ These are packets a second in a calm network, simulated: 600 validators with 220
 
 **A firewall needs no nods.** The kernel knows that its packets go unacknowledged. So after a write that asks nothing, we look at that once. Only a proxy that hangs, and still acknowledges, needs the question.
 
-**What we had wrong.** We first used the thrifty rule on all nodes. Behind a hung proxy, four real validators then had a receipt 9.2 s after the hang, against 7.0 s before. A node with at most 64 links now asks with every write, and it is 7.0 s again. **So a large relay finds a hung proxy about 2 s later than it did.** We have not measured that with hundreds of relays, where making all links again takes longer than finding them dead.
+**What we had wrong.** We first used the thrifty rule on all nodes. Behind a hung proxy, four real validators then had a receipt 9.2 s after the hang, against 7.0 s before. A node with at most 64 links now asks with every write, and it is 7.0 s again. We guessed that a large relay would find a hung proxy about 2 s later than it did. With 68 relays it was up to 5 s, which was [bug 1797](bugs/bug-1797-many-relays-find-a-hung-proxy-late.md). We have not measured that with hundreds of relays, where making all links again takes longer than finding them dead.
 
 **Not built.**
 - *A ration of questions for each node.* A relay sent only 15 nods a second, so a ration that finds a stall quickly would have saved half at most.

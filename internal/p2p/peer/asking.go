@@ -4,7 +4,7 @@ import "time"
 
 // Among hundreds of relays most links carry a message or two one way, and then nothing for a minute. A nod for each would
 // be a quarter of all packets. So a nod must be asked for, by an empty frame at the end of a write. That finds
-// a hung proxy a second or two later, so a node that keeps only FewLinks asks with every write.
+// a hung proxy later, so a node that keeps only FewLinks asks with every write, and so does one that is wary.
 
 const (
 	// The layers above repeat what matters, every 1 to 3 s. So a write asks if an unanswered one came before it by at least
@@ -12,6 +12,8 @@ const (
 	minRepeatGap, maxRepeatGap = 800 * time.Millisecond, 3500 * time.Millisecond
 	// maxUnanswered bounds the writes that are lost on a dead link which is seldom used.
 	maxUnanswered = 8
+	// hindsight is how old an unanswered write may be, and still be followed by a question when the node turns wary.
+	hindsight = 10 * time.Second
 )
 
 // Unanswered is the writes on a connection since its peer was last heard. The zero value has none.
@@ -42,14 +44,48 @@ func (c *connection) withQuestion(frames []byte) []byte {
 	// A long write may wait for room, and that counts as silence too. And connections seldom go silent alone.
 	now := time.Now()
 	asks := c.unanswered.Add(now) || len(frames) >= maxFrameBody || c.link.transport.isWary(now) || c.link.transport.kept.Load() <= FewLinks
-	if asks && !c.saidGoodbye && !p.awaited.Swap(true) {
+	if c.wroteAt = now; asks && !c.saidGoodbye && !p.awaited.Swap(true) {
 		frames, _ = appendFrame(frames, question, nil)
 	}
 	return frames
 }
 
-// isWary reports whether a connection has lately been found silent.
+// withLateQuestion adds a question if the node has turned wary since a recent write that is unanswered and asked nothing.
+// That write may be lost, and nothing may repeat it soon. The caller holds c.writing.
+func (c *connection) withLateQuestion(frames []byte) []byte {
+	p, now := &c.stream.socket.pulse, time.Now()
+	if c.asks && !c.saidGoodbye && now.Sub(c.wroteAt) < hindsight && p.arrivals.Load() == c.answeredAt && c.link.transport.isWary(now) && !p.awaited.Load() {
+		return c.withQuestion(frames)
+	}
+	return frames
+}
+
+// turnWary notes that a silent connection has been replaced, by either end.
+func (t *Transport) turnWary() {
+	now := time.Now()
+	if before := t.foundSilentAt.Swap(&now); before == nil || now.Sub(*before) >= waryTime {
+		t.askLateQuestions()
+	}
+}
+
+// noteDeafness is told at each pulse whether all links have brought nothing for deafTime.
+func (t *Transport) noteDeafness(deaf bool) {
+	if was := t.deaf.Swap(deaf); deaf && !was {
+		t.askLateQuestions()
+	}
+}
+
+// askLateQuestions wakes the writers: see withLateQuestion.
+func (t *Transport) askLateQuestions() {
+	for _, l := range t.allLinks() {
+		if c := l.connection(); c != nil {
+			c.wake()
+		}
+	}
+}
+
+// isWary reports whether a connection has lately been found silent, or all are quiet now.
 func (t *Transport) isWary(now time.Time) bool {
 	found := t.foundSilentAt.Load()
-	return found != nil && now.Sub(*found) < waryTime
+	return t.deaf.Load() || found != nil && now.Sub(*found) < waryTime
 }

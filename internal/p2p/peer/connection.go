@@ -41,6 +41,8 @@ type connection struct {
 	// unanswered are the writes since the pulse's arrivals reached answeredAt.
 	unanswered Unanswered
 	answeredAt uint64
+	// wroteAt is when the last of them was.
+	wroteAt time.Time
 }
 
 func newConnection(l *link, s *stream, from origin) *connection {
@@ -199,6 +201,8 @@ func (c *connection) flush() (wait time.Duration, finished bool, err error) {
 		if c.beforeWrite(frames); len(frames) > 0 {
 			c.active.Store(true)
 			err = c.stream.write(c.withQuestion(frames))
+		} else if frames = c.withLateQuestion(frames); len(frames) > 0 {
+			err = c.stream.write(frames)
 		} else if !finished && c.stream.socket.pulse.nodDue.Load() {
 			frames, _ = appendFrame(frames, nod, nil)
 			err = c.stream.write(frames)

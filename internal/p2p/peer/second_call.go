@@ -58,7 +58,7 @@ func (c *connection) callAgain(silence context.Context, attempt int, isSilent fu
 		t.silenceWarnings.Do(func() {
 			t.config.Logger.Warn("a connection went silent though its peer is in reach, and was replaced: check firewalls and proxies", "peer", l.peer)
 		})
-		t.foundSilentAt.Store(new(time.Now()))
+		t.turnWary()
 		l.attach(s, dialled, c)
 	} else if failure, is := errors.AsType[*net.OpError](err); is && failure.Op == "dial" && c.isUnacknowledged() && isSilent() {
 		c.close()

@@ -72,20 +72,26 @@ func (s *stream) peerHas(mark string) bool {
 
 func (t *Transport) watchForSilence() {
 	rest := func() { t.sleep(timer.UntilNext(pulseGap, time.Now())) }
+	var deafFor time.Duration
 	for rest(); t.lifetime.Err() == nil; rest() {
+		heard := false
 		for _, l := range t.allLinks() {
-			if c := l.connection(); c != nil {
-				c.takePulse()
+			if c := l.connection(); c != nil && c.takePulse() {
+				heard = true
 			}
 		}
+		deafFor = prolong(deafFor, !heard)
+		t.noteDeafness(deafFor >= deafTime)
 	}
 }
 
-func (c *connection) takePulse() {
+// takePulse reports whether bytes have arrived since its last call.
+func (c *connection) takePulse() (heard bool) {
 	p := &c.stream.socket.pulse
 	listening, arrivals := p.listening.Load(), p.arrivals.Load()
 	p.owedFor = prolong(p.owedFor, c.owesAnswer())
-	p.silentFor = prolong(p.silentFor, listening && arrivals == p.lastArrivals && c.expectsAnswer())
+	heard = arrivals != p.lastArrivals
+	p.silentFor = prolong(p.silentFor, listening && !heard && c.expectsAnswer())
 	p.lastArrivals = arrivals
 	if p.owedFor >= nodTime {
 		p.owedFor = 0
@@ -97,6 +103,7 @@ func (c *connection) takePulse() {
 			c.replaceUnlessHeard(arrivals)
 		})
 	}
+	return heard
 }
 
 // owesAnswer is true too while the reader is busy, or within a frame, since a question may be waiting behind that.

@@ -28,10 +28,12 @@ func (p *proxy) hold(upTo int64) {
 	p.heldBack.Store(upTo)
 }
 
-func behindProxy(t *testing.T) (*recorded, *proxy) {
+func behindProxy(t *testing.T) (*recorded, *proxy) { return severalBehindProxy(t, 2) }
+
+func severalBehindProxy(t *testing.T, count int) (*recorded, *proxy) {
 	testkit.Slow(t)
 	t.Parallel()
-	r, p := record(t, 2), new(proxy)
+	r, p := record(t, count), new(proxy)
 	carry := func(from, to net.Conn, number int64, held *atomic.Int64) {
 		defer to.Close()
 		for buffer := make([]byte, 1<<10); ; {
@@ -99,6 +101,39 @@ func TestASilentConnectionIsReplaced(t *testing.T) {
 				p.hold(p.calls.Load())
 			}
 			r.repeatUntil(t, c.sender, c.size, func() bool { return len(r.inboxes[1-c.sender]) > 0 })
+		})
+	}
+}
+
+func TestALoneWriteFindsAHungProxyWhenAllLinksAreQuiet(t *testing.T) {
+	r, p := behindProxy(t)
+	r.Transports[0].Thrift()
+	r.exchange(t, 1, 0, "before")
+	next(t, r.events[1])
+	r.exchange(t, 0, 1, "answered, so that 1 has no doubts of its own")
+	p.hold(p.calls.Load())
+	r.Transports[0].Send(1, peer.Consensus, []byte("lost"))
+	next(t, r.events[1])
+}
+
+// 0 writes to 2 only once, and keeps hearing 3. It learns from its link to 1 that connections go silent.
+func TestOneSilentConnectionCastsDoubtOnWritesThatAskedNothing(t *testing.T) {
+	for name, finder := range map[string]stake.Index{"at its finder": 0, "at its other end": 1} {
+		t.Run(name, func(t *testing.T) {
+			r, p := severalBehindProxy(t, 4)
+			r.Transports[0].Thrift()
+			r.exchange(t, 1, 0, "before")
+			r.exchange(t, 2, 0, "before")
+			next(t, r.events[2])
+			r.exchange(t, 0, 2, "answered, so that 2 has no doubts of its own")
+			r.exchange(t, 0, 1, "and nor has 1")
+			p.hold(p.calls.Load())
+			r.exchange(t, 3, 0, "on a new connection")
+			r.Transports[0].Send(2, peer.Consensus, []byte("lost"))
+			r.repeatUntil(t, finder, 1, func() bool {
+				r.Transports[3].Send(0, peer.Consensus, []byte("chatter"))
+				return len(r.events[2]) > 0
+			})
 		})
 	}
 }

@@ -52,6 +52,9 @@ const (
 	readingTime, hangUpTime = 100 * time.Millisecond, 400 * time.Millisecond
 	// waryTime is for how long every write asks for a nod, once a silent connection has been replaced.
 	waryTime = time.Minute
+	// deafTime is how long all of a node's links must be quiet, for every write to ask until one of them is heard. With
+	// less, that would happen between any two pairs of blocks.
+	deafTime = 4 * pulseGap
 	// handshakeTimeout is long because a paused peer's kernel still accepts the
 	// connection, and the peer answers the moment it resumes.
 	handshakeTimeout = 10 * time.Second

@@ -88,6 +88,8 @@ type Transport struct {
 	handshakes                          workbench
 	// foundSilentAt is when a silent connection was last replaced, or nil.
 	foundSilentAt atomic.Pointer[time.Time]
+	// deaf is set while no link has brought anything for deafTime.
+	deaf atomic.Bool
 
 	passage    atomic.Pointer[passage]
 	introducer Introducer
@@ -307,6 +309,9 @@ func (t *Transport) admit(ctx context.Context, socket net.Conn, visit *visit) {
 	default:
 		visit.leave() // The peer's next call must not evict a link.
 		if l := t.link(caller); l != nil && l.calls.Allow() && t.checkFork(stream.tls.State()) == nil {
+			if stream.tls.State().ServerName == secondCall {
+				t.turnWary()
+			}
 			l.attach(stream, accepted, nil)
 		} else {
 			stream.close() // It calls too often, may be on another chain, or the change that named it has just been withdrawn.
