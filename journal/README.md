@@ -1182,7 +1182,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1791](bugs/bug-1791-the-audit-passes-a-relay-that-never-catches-up.md) | the audit passes a relay that never catches up | mended |
 | [1795](bugs/bug-1795-a-repaired-validator-stayed-shed.md) | a repaired validator stayed shed, and the chain then stalled for good with 70% | mended |
 | [1796](bugs/bug-1796-a-flood-in-a-stall-makes-huge-blocks.md) | one member's backlog from a stall makes huge blocks | **open** |
-| [1797](bugs/bug-1797-many-relays-find-a-hung-proxy-late.md) | many relays find a hung proxy late | mended |
+| [1797](bugs/bug-1797-many-relays-find-a-hung-proxy-late.md) | many relays find a hung proxy late | **open** |
 
 | What no design can mend | |
 |---|---|

@@ -56,3 +56,72 @@ One cause was new to us. Swamping alone cost nothing. But the first change opene
 ### The upgrade day
 
 The median block was sealed on half the machines after 709 ms, on 90% after 738, and on the last after 955. It was stored after 779, 976 and 4,452. A row took 2.3 s at the median, and 5.1 s at p99. One machine was last in 31 blocks of 62: it had two ledger nodes, 26% stolen and 2% idle. **So here it is the tail.**
+
+## With the first cures
+
+`c96e5315` had the first form of each cure. It played the same workloads on another set of machines, of the quicker Zen 4 kind, so part of the gain is not ours. [The reports](full-size) end in `-2`.
+
+- The rough start's backlog took **23.8 s,** and its night 84 s. 22,712 rows were late. We ended that run before the desks had compared their positions.
+- The crowded day's worst wait was **24.9 s,** with 51,819 late. Equivocation still doubled the packets, which led to [two more steps of shedding](shedding.md). And rows [stayed at the desks](rows-in-slow-pairs.md) for 4 s.
+- The upgrade had no late row. Three relays took over 25 s, on machines that were 1 to 7% idle.
+
+## Beside the last release
+
+These had a new workload seed, 11002, and one set of Zen 3 machines. [The performance page](../docs/performance.md#getting-out-of-trouble) has the figures. Each is one run, and no outcome was wrong in any. [Three runs each on one machine](timing-the-climbs.md) show the spread.
+
+| Day | `d6e4ef6e` | New | Its build |
+|---|---|---|---|
+| Rough start | `rough-start-3` | `rough-start-4` | `743a04f8` |
+| Crowded day | `crowded-day-3` | `crowded-day-4` | `743a04f8` |
+| Upgrade day | `upgrade-day-3` | `upgrade-day-4` | `743a04f8` |
+| Peak day, with chains | `peak-day-48` | `peak-day-49` | `743a04f8` |
+| Night, with two outages | `night-11` | `night-10` | `1fa692ae` |
+| Grey day, on 300 relays | `grey-day-12` | `grey-day-11` | `1fa692ae` |
+
+What landed after `743a04f8` changes the agent, authorisations, bans in version 4, and [when a link asks for a nod](bugs/bug-1797-many-relays-find-a-hung-proxy-late.md), which adds about 2% of packets.
+
+- **One run is not counted.** In `peak-day-47`, of `1fa692ae`, one desks' machine lost five of its eight cores to its host, and sent rows up to 7.8 s late. 20,187 rows were late, and one waited 34 s, while the chain kept its pace. We replaced that machine. We have no such run of the old build, so we can't say whether [seconders](seconders.md) make bug 1117 worse.
+- In the old build's rough start, three ledger nodes were killed near its end, probably for memory. None was in the new.
+- Four machines also took CPU profiles all the while, in every run.
+
+### Where the rough start's time goes now
+
+| Phase | Rows | Ended, after the quorum's restart | Half of the relays' stake had executed, and 90% | Limit |
+|---|---|---|---|---|
+| Loading, and the first pair | 22,245 | 8.3 s | | 7 s, at today's 0.6 of the cost |
+| The second pair | 180,660 | 12.1 s | 2.5 and 5.1 s after its opening | 3.9 s more |
+| The third | 104,739 | 16.2 s | 2.0 and 5.2 s | 2.3 s |
+| Three more, as 30% restarts beside them | 96,942 | 23.2 s | 1.7 and 2.4 s | 2.1 s |
+| **The pair in which a fifth is killed** | 47,020 | **31.4 s** | 2.5 and 8.0 s | 1.0 s |
+| Two more, until the backlog counts as gone | 92,807 | 36.4 s | 1.6 and 2.6 s | 2.0 s |
+
+So the stall's rows were all but gone after 16 s, against a limit of 13. **Nearly all late rows were sent from 15 to 25 s, and waited for that one pair of 8.4 s.** Its votes took 2.7 s. Then its closing block needed relays that had restarted 11 s before. Ledgers that opened during the backlog took 10 to 13 s to load, where those in the dark took 4.
+In the median block the cores were 38% computing, 24% in the kernel, 4% stolen and 33% idle. The last machine was last for more work in 58 blocks of 89.
+
+### Where the crowded day's time goes now
+
+Until the second change, at 72 s, no row waited 10 s, through swamping, censorship, a cut, a change and 12 s of equivocation. Then three pairs took 10 to 14 s. These are the 244 cores of the validators' machines.
+
+| From | What is on | Honest relays' validators | Their ledger nodes | New ledger nodes | Honest leaves | The attackers, with their ledger nodes | Kernel | Stolen | Idle | Packets a second |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 0 s | Nothing | 8 | 26 | 0 | 10 | 14 | 32 | 4 | 141 | 0.5 million |
+| 40 s | Censors and a cut | 15 | 27 | 2 | 14 | 22 | 55 | 7 | 109 | 1.0 |
+| 60 s | Equivocators | 26 | 26 | 2 | 12 | 31 | 87 | 28 | 39 | 1.9 |
+| 90 s | Liars, 99 new relays, and old disks | 24 | 32 | 17 | 15 | 20 | 97 | 33 | 19 | 1.9 |
+
+The first five columns include their processes' own time in the kernel.
+
+## What stands in the way
+
+| Missed | The measurement | What it would take |
+|---|---|---|
+| The crowded day's 15 s | From 80 to 100 s the machines were 6 to 8% idle, with 40% in the kernel, and a quorum needed 98% of the stake that was honest and sound. A row waits about two and a half pairs, so 15 s needs pairs under 6 s. Even with all honest, 562 relays used 80% of the cores | Fewer ledger nodes on a machine than four or five, new ledger nodes that yield while the chain is late, and fewer packets for a batch. [The leads](rows-in-slow-pairs.md) are not tried |
+| The rough start's 35 s, by 1.4 s in one run of two, and its late rows | The pair at the second outage, above | A ledger that loads in 4 s beside a busy neighbour. [Fresh memory](opening-a-ledger.md#what-stands-in-the-way) is a third of that |
+| Its night in 60 s | The night runs only once the backlog has gone, at about 6 µs a trade [on a quick core](a-long-agenda.md) | A cheaper trade |
+| A relay's return in 25 s | Of 223 returns, the median took 4.8 s and nine in ten 8.5 s, against 5.3 and 11.4 s before. Two took over 25 s, both on one machine. That had 1.24 cores idle before the old build's upgrade began, and 0.47 before the new one's, since its host then kept a quarter. One was back after 45 s, and the other not after 38 s, when it was killed again | Nothing that a node can do with 0.08 core. That machine also took profiles |
+| The night's worst wait of 8 s | One transfer, the same in both builds, depended on the night's trades and waited for their end: [bug 666](bugs/bug-666-a-night-takes-over-ten-seconds.md). The new build's others waited up to 8.4 s | A shorter night |
+| The grey day's 8 s | It had 6.3 s until 30% miscomputed and was then restarted. **The new build may be slower here:** its p99 was 6.5 s against 5.7, and over 1 s higher while stake was slow, stuttered or lost packets. The two runs were 48 minutes apart | Not traced. Stand-ins and the stretched window act on just such slow rounds |
+
+## The rig
+
+A spare machine gathered each run's records and made its report, while the next was played. Three loans took about 450 core-hours in all.

@@ -34,3 +34,36 @@ The core's tester checked about 55,000 answers and 13,000 reads from eight runs 
 **Leads of the last of these.** `hold` refuses one's own number as `--target-sender`, unlike `cancel` and `release`. A repeated ref gives a cosigner who never used it the first sender's old receipt. And, by reading only, a renewal's `CANCEL` line could share its ref with a `VOID`.
 
 **What that shows.** The ledger's rules, which have a second ledger and recorded days to be compared with, came through almost clean. Everywhere else each tester found more, and over a third of that had been caused by a fix. Most lay where a program must guess what its owner meant: whether a command is a repeat, what to renew after a restart, and whether a file has been restored. Those need a fact on the ledger, and not a better guess.
+
+## The speed work, and the fixes beside it
+
+Seven more testers, none of whom had written what it tested. The first five had about 30 minutes each.
+
+| What they tried | A | B | C | Of those, caused by a change |
+|---|---|---|---|---|
+| Fixes of eight wrong answers | 3 | 2 | 1 | 1 |
+| Loading, the clock and the agenda | 0 | 0 | 0 | 0 |
+| Starts, chores and a rolling upgrade | 1 | 0 | 1 | 1 |
+| Bans, nods and appeals | 0 | 2 | 0 | 2 |
+| The client and the mempool | 0 | 2 | 0 | 0 |
+| Second fixes, for 22 minutes | 2 | 1 | 1 | 1 |
+| The last fixes, for 11 minutes | 0 | 1 | 0 | 1 |
+
+Our own runs at full size found bug 1734, which a fix had caused.
+
+**Tests that second readers found looser,** and that are not yet mended:
+
+- `TestAHoldIsNotSealedWithItsSendersPayments` calls `takeHoldsFromEnvelopes` itself, so no test notices if the client doesn't.
+- The simulator's `judge.banned` allows any ban of a validator that was ever faulty, and `tryEveryAttack` allows any ban under three more strategies.
+- `TestABannedPeerThatShowsItsPassGetsNoHandshake` takes a second's silence for a refusal.
+
+**Leads.**
+
+- The grey day may be about a second slower than with release 0.3.
+- An archive that was catching up once said `not_found` for an open trade's authorisation.
+- Recovery from a damaged checkpoint logs no warning.
+- With one relay down and a small `refs_kept`, a request with random refs and an unknown payee took 12 to 14 s, where release 0.3 took 6 s.
+- A restarted liar once shed honest relays that reminded it of its own forged vote.
+- Very slow execution could pass for slow votes and stretch the window, whose bound on memory no tester reached.
+- By calculation, rations would hold a backlog at the desks if over 5% of it awaits its turn.
+- Nobody tried spread dials, stand-ins, a peer that lies during a checkpoint's fetch, or the arm64 assembly.

@@ -2,6 +2,8 @@
 
 **Open.** In one run of `black-start` (seed 9509, `4a8d3308`, 2,000 validators on 122 Zen 5 machines of two cores), 114,484 rows were late and `resumes` was missed by 0.6 s. The backlog was gone 35 s after the restart, where 20 are the aim, and the night after 72 s, where 60 are. No outcome was wrong. This is a model-run reading of its records, with no profile. Times count from the restart.
 
+Much of what follows has since been cured: see [the climbs](../climbs.md). The plain `black-start` has not been played again at full size.
+
 **Cause.** With 30% of stake away, each block waits for most of the 138 relays that are left. Of those, 86 shared a machine with another, and such machines were idle for only 4 to 12% of the time. Those with one relay were half idle once it had started.
 
 **With a machine for each relay, the same workload met both aims.** In one run on the roomy deployment the first vote came after 7.1 s, the backlog was gone after 17.4 s, and the night after 34.6 s. Three rows were late: see [bug 1406](bug-1406-waiting-transfers-hold-each-other-up.md).

@@ -11,6 +11,8 @@
 - The first block after a stall is empty, since a relay checks no batch while it catches up.
 - `Pool.inTurn` doesn't go by age, so old rows are passed over.
 
-**Tried,** once each, on seven relays with 0.18 core, where 69,000 to 85,000 rows were late. With no budget for the clock during a backlog, 25,000 were, but that needs a protocol version and a floor. Cheap undoing alone gained nothing. Both, with chores put off and dear tickets executed only once ratified, left 12,000. None was taken.
+**Fix, in part.** [The clock yields](../transfers-first.md), [undoing is cheap](../a-long-agenda.md), [losers stop and the first block has rows](../first-blocks.md), [blocks fill by age](../blocks-by-age.md), and [a ledger opens sooner](../opening-a-ledger.md). At full size that halved the backlog's time, and left a fifth of the late rows.
 
-**Tests.** `TestUndoingAnEmptyBlockCostsNoMoreWithALongAgenda` and `TestTheClockYieldsToABacklogOfTransfers` now pass. Bug 1405's `TestABlackStartsBacklogIsGoneWithinTwentySeconds` shows the slow backlog, with no night. No test shows the other three causes, or plays the whole day.
+**What is left** is [the pair in which a fifth fails again](../climbs.md#where-the-rough-starts-time-goes-now), and the few transfers that depend on the night, which are bug 666.
+
+**Tests.** `TestUndoingAnEmptyBlockCostsNoMoreWithALongAgenda` and `TestTheClockYieldsToABacklogOfTransfers` pass. Bug 1405's `TestABlackStartsBacklogIsGoneWithinTwentySeconds` is expected to fail, and shows the slow backlog. The second outage has no test of its own: the scenario `rough-start` shows it at full size.

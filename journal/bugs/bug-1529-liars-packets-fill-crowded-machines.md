@@ -6,6 +6,8 @@
 
 **Cause.** Evidence closes no link, so nothing sheds an equivocator's packets. Slow heights then breed honest packets by the square of the relays: appeals, nods, second calls and nonces. Quorums wait for the slowest machines, and a pair outlasts the mempool's window. It is what [bug 1063](bug-1063-liars-make-rows-late-at-full-size.md) left.
 
-**Tried,** in the simulator, where the worst wait was over 18 s. Bans alone gained nothing. With appeals to a few relays and no nods too, it was 9.1 and 14.0 s. None was taken.
+**Fix, in part.** [Liars are shed](../shedding.md), [nods are asked for](../asking-for-nods.md), [appeals go to stand-ins](../stand-ins.md), [digests are gathered](../gathering-digests.md), and [the window spans a slow pair](../slow-votes.md). At full size that left a tenth of the late rows.
 
-**Tests.** `TestARelayIsBannedOnceItsOwnVotesAreProvenToConflict` is expected to fail, and shows the first cause. Bug 1063's `TestRowsAreOnTimeOnBusyCoresWhileAFifthLiesAndFloods` shows late rows among 20 relays. The honest packets take hundreds of relays and minutes to show, so they have no test.
+**What is left.** Machines still [fill up](../climbs.md#where-the-crowded-days-time-goes-now) when a large change, liars and old disks come together.
+
+**Tests.** `TestARelayIsBannedOnceItsOwnVotesAreProvenToConflict` passes. Bug 1063's `TestRowsAreOnTimeOnBusyCoresWhileAFifthLiesAndFloods` is expected to fail, and shows late rows among 20 relays. What is left takes hundreds of relays, so it has no test of its own: the scenario `crowded-day` shows it at full size.

@@ -6,4 +6,6 @@
 
 **Cause.** Of those 29 relays, 28 shared a machine with another, and typically had 0.05 core idle. So this is [bug 1300](bug-1300-a-starved-relay-returns-slowly.md) in an upgrade.
 
-**Test.** Bug 1300's `TestARelayThatIsShortOfCoresIsBackWithinTwentySeconds` is expected to fail, and shows the slow return. No test shows the six late rows.
+**Fix, in part.** [Priorities and chores](../returns-on-full-machines.md), [cheaper changes of keys](../leaves-in-a-change.md) and [a quicker opening](../opening-a-ledger.md). No row was late in any run of `upgrade-day`, of the old build either. [The slowest return](../climbs.md#what-stands-in-the-way) is no better.
+
+**Test.** Bug 1300's `TestARelayThatIsShortOfCoresIsBackWithinTwentySeconds` is expected to fail, and shows the slow return.

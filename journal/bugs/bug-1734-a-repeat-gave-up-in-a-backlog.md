@@ -4,7 +4,7 @@
 
 **How it showed.** 19 and 7 rows got no answer at all. Each reused the ref of a trade that was open, with other terms, while receipts took over 10 s.
 
-**Cause.** A step from before the call is checked by a fresh read, and a read gives up if no fresh block comes within its patience. So the instruction ended as undecided, where release 0.3 said at once that the ref was used. The bench keeps no reason for such an answer, so we found this by the code, and confirmed it by the test.
+**Cause.** A step from before the call is checked by a fresh read, and a read gives up if no fresh block comes within its patience. So the instruction ended as undecided, where release 0.3 said at once that the ref was used. The bench keeps no reason for such an answer, so we found this by the code, and confirmed it by the test. No later run at full size had an unanswered row.
 
 **Fix.** In both clients that read is repeated for as long as the caller waits, as a first submission would be.
 

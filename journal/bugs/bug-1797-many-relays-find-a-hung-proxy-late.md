@@ -1,5 +1,7 @@
 # Bug 1797: many relays find a hung proxy late
 
+**Open.** A second test played the fix behind the first tester's slower proxy, on a busy machine. The worst waits were 9.4, 10.3, 10.0, 11.0, 8.5 and 13.5 s, where release 0.3 had 5.1, 6.8, 10.8 and 5.9 s. So the proxy in which the fix was measured is an easier case. The cause of the rest is not known, and it takes 68 real relays, so it has no marked test. We keep the fewer nods, since bug 1529 needs no faulty proxy, and was worse.
+
 Found by an independent model-run test of [nods only when asked](../asking-for-nods.md), before its release.
 
 **How it showed.** With 68 relays behind a proxy whose open connections hang, a transfer waited for over 10 s. Release 0.3 needed 5 to 8 s.

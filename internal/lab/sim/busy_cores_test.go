@@ -87,7 +87,7 @@ func TestARelayThatIsShortOfCoresIsBackWithinTwentySeconds(t *testing.T) {
 	relay := []int{0}
 	play := playOf(5, 240*time.Second, workload.Fault{At: 1_000, Action: workload.Starve, Validators: relay, Cores: 0.15},
 		workload.Fault{At: 2_000, Action: workload.Kill, Validators: relay}, workload.Fault{At: 27_000, Action: workload.Restart, Validators: relay})
-	play.Parameters, play.Version = withRelays(5), genesis.Version4 // With the draws of version 5, the run ends before it is back.
+	play.Parameters, play.Version = withRelays(5), genesis.Version4 // Its return depends much on the draws.
 	play.Costs.Weigh(30)
 	if wait := must.Get(play.Run(1)).Returns[0].Ledgers[0]; wait > 20*time.Second {
 		t.Errorf("its ledger node was back after %v", wait)
