@@ -21,6 +21,6 @@ These are 68 real relays on seven cores of a busy machine, with the builds taken
 
 **What failed.** One second of quiet passes between any two pairs of blocks, so that brought all nods back. Our first proxy, in Python, could not keep up with the calls, and added seconds to every build: 11.8 and 12.8 s before the fix, and 10.2 s for 0.3. Behind it, late questions without the rule on quiet took 14.1 and 11.5 s. With two spare questions a second besides, it was 11.7 s in one run.
 
-**Cost.** About 2% more packets in a calm network, which is near the spread between runs. A network whose blocks are over 2 s apart gets back many of its nods. Recovery is still about a second slower than in 0.3. We did not measure hundreds of relays, or a hang of only some links, and the simulator has no wariness.
+**Cost.** About 2% more packets in a calm network, which is near the spread between runs. A network whose blocks are over 2 s apart gets back many of its nods. Recovery is still a few seconds slower than in 0.3. We did not measure hundreds of relays, or a hang of only some links, and the simulator has no wariness.
 
 **Test.** `TestALoneWriteFindsAHungProxyWhenAllLinksAreQuiet` and `TestOneSilentConnectionCastsDoubtOnWritesThatAskedNothing`.
