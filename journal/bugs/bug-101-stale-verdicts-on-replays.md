@@ -14,4 +14,6 @@ Both do so once for each final block at most. A judge that has yet to see the fi
 
 **Cost.** In a backlog of three blocks a proposer makes about 8,000 more lookups, on its loop.
 
-**Test.** `TestWhatAFinalBlockHasMadeVoidIsNotHeldAgainstAProposer` and `TestAProposerDoesNotFillItsBlockWithWhatAFinalBlockHasMadeVoid`
+**Today.** [Lanes](../lanes.md) have replaced this mempool's claims, tabs and quotas. A block owes a lane its place whether or not its batches are replays.
+
+**Test.** `TestNoBlockThatACensorFillsMayLeaveOutAQuietMember`, `TestARelayInsistsOnNothingThatABlockItMissedMayHaveHad`.

@@ -44,4 +44,4 @@ To try next: have a forwarder's answer keep its batcher's signature, so that it 
 An attacker can fill honest forwarders' tabs, so that batches take a round trip longer, and leave a relay about 0.4 MB in a round trip for its own. A proposer that repacks half a block twice within two minutes may have to let the second be fetched.
 A relay that has restarted knows its tabs only once its links have brought the first statements.
 
-**Test.** `TestARelayThatSendsFalseBundlesWithoutPauseIsReadNoFasterThanItsLane`, `TestARelayThatSendsReplaysUnderAnothersNameIsReadNoFasterThanItsLane`, `TestNoDisguiseGetsReplaysReadWithoutEnd`, `TestLiarsCannotGetAForwarderLeftUnreadWithWhatTheGroupHasAlready` and the others in `tabs_test.go`. What is left: `TestALiarIsLeftUnreadBeforeAQuarterOfABlockHasBeenReadInVain`
+**Test.** `TestALiarIsLeftUnreadBeforeAQuarterOfABlockHasBeenReadInVain`.

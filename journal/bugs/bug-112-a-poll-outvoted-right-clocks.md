@@ -6,15 +6,15 @@ The time can't be in the signed body, since a kept body would keep its time too.
 
 `TestNothingIsBackdatedThoughEveryClockButTheCallersIsSlow` and `TestOnlyVersion3TakesASubmissionWithoutItsTime` test the node. Of the two tests that were expected to fail, the simulator's now gives the time and passes. The other ran validators without an API, where no time can be given, and the first of these replaces it. The two tests of what `--sign-only` printed went with that field. The rest of this entry is how things stood before.
 
-**It was open** for a program that calls the API itself, with an old signature and no dispatch. Its bytes are those of an instruction that was sent in time, so only the clock of the relay that takes them can tell. To demand a dispatch would end plain calls, and drafts that are submitted with no key. `TestAnOldSignatureWithNoDispatchDoesNotSettleAfterItsExpiryAtARelayWithASlowClock` and `TestNothingIsBackdatedThoughARightClockIsCutOff` are expected to fail.
+**It was open** for a program that calls the API itself, with an old signature and no dispatch. Its bytes are those of an instruction that was sent in time, so only the clock of the relay that takes them can tell. To demand a dispatch would end plain calls, and drafts that are submitted with no key. `TestAnOldSignatureWithNoDispatchDoesNotSettleAfterItsExpiryAtARelayWithASlowClock` showed that. What is left of it is [bug 1467](bug-1467-a-faulty-relay-ignores-the-sending-time.md).
 
 **Why those two must fail.** Take two runs. In the first, all clocks are right, and a desk sends at time T what expires at T + 10 s. In the second, everything happens a minute later, every clock that the deciding validators hear is a minute slow, and the desk sends the same bytes. Each of those nodes gets the same messages at the same readings of its clock, so it acts alike in both. The first run must settle, and so the second does, 50 s after the expiry. Only something that the desk adds as it sends can tell them apart. Neither test's desk adds anything, and in the second the right clock that would make a third of stake is cut off.
 
 **With `--sign-only` and curl,** that something is the header `Tidewater-Sent-At`. The node takes nothing until a final block is later than it, and reads no clock of its own for that. The manual's command has it, and what `--sign-only` prints is refused without it after 10 s. That refusal goes by the node's clock, so it can't stop the case above, but it stops a script that keeps requests on its first ordinary day. To sign with `--send-later` by default would have left curl unable to send at all, and to demand the header always would have broken the safe scripts, which pipe. The header costs up to a second and a block, and a faulty relay can ignore it. `TestAKeptRequestDoesNotSettleAfterItsExpiryThoughAllOtherClocksAreSlow`.
 
-A request that is printed to a file or a terminal is now stale from the start, so no clock decides about it: it needs the header, and with that it is safe. That costs the header in scripts that write a file and send it at once. What is left of this way is a request that is kept through a pipe, as in a shell's variable, and sent without the manual's header. The command can't tell that from a pipe to curl. `TestARequestThatIsWrittenToAFileIsStaleByAnyClock`.
+A request that is printed to a file or a terminal is now stale from the start, so no clock decides about it: it needs the header, and with that it is safe. That costs the header in scripts that write a file and send it at once. What is left of this way is a request that is kept through a pipe, as in a shell's variable, and sent without the manual's header. The command can't tell that from a pipe to curl.
 
-An independent model-run test found two faults in the header's first form. The last release's nodes refused the new field, so it is now printed only from protocol version 3, and version 2 has no such default. And a call could take its whole wait twice. `TestSignOnlyPrintsNothingThatANodeOfVersion2Refuses`, `TestACallThatGivesItsTimeWaitsNoLongerThanItAsks`.
+An independent model-run test found two faults in the header's first form. The last release's nodes refused the new field, so it is now printed only from protocol version 3, and version 2 has no such default. And a call could take its whole wait twice. `TestACallThatGivesItsTimeWaitsNoLongerThanItAsks`.
 
 **Otherwise mended** by [the signing time, the dispatch and the client's withholding](../signing-time.md). What follows still holds of blocks' dates, but no longer of what a client sends.
 

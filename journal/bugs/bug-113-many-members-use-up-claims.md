@@ -18,4 +18,4 @@ We worked that design out, and did not build it. Judges need not agree on a heig
 But each date that still counts adds to what a liar can make a proposer fetch, so a batcher could have only about one new number for each block. All that it batches again would share that one batch, and two keys are enough to make a block
 [owe such a batch nothing](bug-122-a-transfer-shares-a-censors-batch.md). The test would pass, and the censor would go on. So that bug must be mended first.
 
-**Test.** `TestACensorWithManyMembersKeysCannotUseUpABatchersNumbers`
+**Test.** `TestNoBlockThatACensorFillsMayLeaveOutAQuietMember`.

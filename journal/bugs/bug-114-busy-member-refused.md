@@ -24,5 +24,5 @@ Some quota can always be reached. So the bench's buyer now does what a desk must
 **Cost.** The members together can take 12 GB of a relay's memory, where it was 10 GB, and one alone 295 MB, where it was 55 MB. Eight members can use up the spare room, so a member that must be sure of more than its share needs a genesis file that sets `max_open`.
 So does a pair in which one runs over 1,456 instructions ahead of the other. That quota has no spare room, since it protects the counterparty.
 
-**Test.** `TestAMemberWithItsWholeShareOpenCanStillTradeWhileThereIsRoom`, `TestOthersCanUseUpTheSpareRoomButNotAMembersShare`, `TestAQuotaThatTheGenesisSetsHasNoSpareRoom`, `TestTheDefaultQuotasAreThoseOfTheDocuments`,
+**Test.** the script `spare-room` of `TestScripts`, `TestOthersCannotUseUpAMembersRoom`, `TestAQuotaThatTheGenesisSetsHasNoSpareRoom`, `TestTheDefaultQuotasAreThoseOfTheDocuments`,
 `TestAFittedQuotaOfOpenInstructionsIsNoLessThanTheSpareRoom`, `TestAgreesWithNaiveLedgerOnSpareRoomForOpenTrades`, `TestAMatchedRowEndsThoughItsBuyerCameFirstAndWasAtItsQuota`

@@ -18,4 +18,4 @@ To try next: a block should owe a place to each member's instructions, whatever 
 
 **Cost.** After a full block, a relay may batch some of its desks' instructions a second time.
 
-**Test.** `TestATransferThatSharesABatchWithACensorsOwnIsLeftOutOnlyOnce`. What is left: `TestATransferIsLeftOutOnlyOnceThoughACensorsMembersShareItsBatchesInTurn`
+**Test.** `TestNoBlockThatACensorFillsMayLeaveOutAQuietMember`.

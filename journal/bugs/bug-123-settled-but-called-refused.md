@@ -14,4 +14,6 @@
 
 **What the fix left.** `cosign --submit` never asked what had used the ref, and said `refused` of a trade that a standby had drafted and settled. With the sender's key it now asks, and gives that receipt, as it did in the tester's rerun. Nobody else can ask, so without that key it reports no refusal, but says that the instruction may have settled with another stamp. And a single command's advice to ask an archive was replaced by "no ending yet", since it comes at the timeout. It is now shown.
 
-**Test.** `TestAPaymentThatHasSettledIsNotCalledRefusedOnTheWordOfANodeThatIsBehind`, `TestADraftWhoseTwinHasGotInIsNotCalledRefused`
+**Today.** Signing times, their books and twins are gone: [a ref is used once, for ever](../refs-once.md), and a desk sends again until it has a proven answer.
+
+**Test.** `TestEachRefHasOneAnswerHoweverItIsSent`.

@@ -14,4 +14,6 @@
 
 **Cost.** A `never was` comes a block later. While the archive is behind or the chain has stalled, the command fails without it.
 
-**Test.** `TestACommandWhoseCopyIsTooOldGetsTheReceiptOfAnotherMachines`, `TestADraftThatIsTooOldGetsTheReceiptOfItsTwin`, `TestAPaymentThatHasSettledIsNotDeniedOnTheWordOfAnArchiveThatIsBehind`
+**Today.** Signing times, their books and twins are gone: [a ref is used once, for ever](../refs-once.md), and a desk sends again until it has a proven answer.
+
+**Test.** `TestEachRefHasOneAnswerHoweverItIsSent`, `TestAForgottenRefGetsItsFirstAnswerFromAnArchiveThatIsNotTrusted`.

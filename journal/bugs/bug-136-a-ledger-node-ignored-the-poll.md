@@ -17,5 +17,5 @@ In the same run the worst wait is now 4.6 s.
 Where [a poll outvotes a right clock](bug-112-a-poll-outvoted-right-clocks.md), the ledger node now follows it, and so can batch what has expired, or take a token that has. A relay can't tell that case from this one. The clients keep such an instruction back by their own clocks, as before.
 Nobody polls for an observer, or for a ledger node on a machine of its own whose validator's clock is right.
 
-**Test.** `TestARelayWhoseFastClockAPollHasCorrectedHoldsBackNothingThatIsInTime`, `TestARelayWhoseClockAPollHasCorrectedHoldsBackWhatHasExpired`, `TestARelayJudgesADeadlineByItsCorrectedClock`, `TestASlowClockThatIsCorrectedBlamesNoBlockForLeavingOutANewBatch`,
+**Test.** `TestARelayWhoseFastClockAPollHasCorrectedHoldsBackNothingThatIsInTime`, `TestARelayWhoseClockAPollHasCorrectedHoldsBackWhatHasExpired`, `TestARelayJudgesADeadlineByItsCorrectedClock`,
 `TestAJumpThatAPollBearsOutIsPassedOnAsACorrection`, `TestANodeWhoseClockIsFarFromTheChainsTimeIsNotHealthyUntilItIsPutRight` and `TestACorrectionRunsOnAndMovesOnlyAClockThatIsOutsideIt`.

@@ -33,4 +33,4 @@ To try next: a claim that names its height, as for [bug 113](bug-113-many-member
 
 **Cost.** A proposer checks the claim of each batch that its canvass brings in. It may miss a batch without a claim, if the relay that offers it looks wasteful or has a full tab.
 
-**Test.** `TestAProposerReadsLittleOfTheReplaysThatItIsOffered` and `TestAProposerGetsWhatItOwesFromARelayThatLiarsHaveMadeLookWasteful`. What is left: `TestAProposerReadsLittleOfTheReplaysThatALiarHasTrulyClaimed`
+**Test.** `TestAProposerReadsLittleOfTheReplaysThatALiarOffers`.

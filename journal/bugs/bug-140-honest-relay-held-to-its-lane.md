@@ -29,4 +29,6 @@ With 13 or 28 relays, partitions of 5 or 12 s, and messages lost or only held up
 **Cost.** A liar that fools the sample can have each relay check a quarter of a block more at once, and then a quarter more than its lane, in each of its two lanes. A bundle beyond the lane is now decoded, and its signature checked, before it is dropped.
 An attacker that gets its copies in between the sample and the check can use up an honest relay's trust, which is then held to its lane as before. A relay that catches up looks up a sixteenth of its waiting instructions, once a second at most.
 
-**Test.** `TestARelayWhoseOldBatchesArriveAfterAPartitionSoonCarriesFreshLoadAgain`, `TestALiarThatFoolsTheSampleIsStillHeldToItsLane` and `TestARelayThatWasCutOffWithALargeFileSoonCarriesFreshLoadAgain`
+**Today.** [Lanes](../lanes.md) have replaced this mempool's claims, tabs and quotas.
+
+**Test.** `TestARelayThatWasCutOffWithALargeFileSoonCarriesFreshLoadAgain`.

@@ -11,4 +11,6 @@ The fix for [bug 151](bug-151-refused-for-want-of-a-backlog.md) has since replac
 
 **Cost.** While any dated trade has priority, a cycle goes once more through its candidates. A trade that will fail anyway may be refused later, and uses a turn of its member's in each cycle meanwhile. The delay itself was [bug 149](bug-149-a-sellers-backlog-delays-others.md).
 
-**Test.** `TestADueTradeKeepsItsOneTryWhileItsCashIsHeldBack`
+**Today.** Nothing is postponed or held back any more: [the settlement clock](../settlement-clock.md) decides in one order, and a backlog only delays it.
+
+**Test.** `TestEveryTradeEndsAsInTheNaiveLedgerAtEveryBudget`.

@@ -10,4 +10,6 @@
 
 **Cost.** On a busy ledger with between 5,000 and 32,768 short trades, every cycle nets them all, where only one in up to seven did.
 
-**Test.** `TestDueTradesAreNettedWithAllShortTradesBetweenSweeps`, `TestATradeWithPriorityGetsBothLegsFromNettingBetweenSweeps`
+**Today.** Nothing is postponed or held back any more: [the settlement clock](../settlement-clock.md) decides in one order, and a backlog only delays it.
+
+**Test.** `TestEveryTradeEndsAsInTheNaiveLedgerAtEveryBudget`.

@@ -13,4 +13,6 @@ Run again on four real validators, the buyer's payment settled in the first cycl
 
 **Cost.** See [bug 151](bug-151-refused-for-want-of-a-backlog.md).
 
-**Test.** `TestASellersBacklogDelaysNoTradeBetweenOthers`, `TestALesserTradeTakesOnlyWhatTheBacklogLeaves`, `TestABuyerThatCanPayForAllItsTradesInABacklogIsNotDelayed`, `TestAShortTradeWithPriorityKeepsItsCashWhileTheRestIsInABacklog`
+**Today.** Nothing is postponed or held back any more: [the settlement clock](../settlement-clock.md) decides in one order, and a backlog only delays it. So a backlog may delay anyone's dated trades, which is [bug 287](bug-287-netting-waits-for-a-hostile-night.md).
+
+**Test.** `TestEveryTradeEndsAsInTheNaiveLedgerAtEveryBudget`, `TestNoNumberOfHostileMembersAtMidnightDelaysAStrangersFundedPayment`.

@@ -13,4 +13,6 @@ Run again on four real validators beside 40,000 short trades, the DVP settled in
 
 **Cost.** A cycle may net 4,096 more candidates, and 64 for each member. For the rest, see [bug 151](bug-151-refused-for-want-of-a-backlog.md).
 
-**Test.** `TestATradeWithPriorityGetsBothLegsFromNettingAmongMoreShortTradesThanItTakes`, `TestATradeWithPriorityThatIsNoCandidateKeepsItsOtherLeg`
+**Today.** Nothing is postponed or held back any more: [the settlement clock](../settlement-clock.md) decides in one order, and a backlog only delays it.
+
+**Test.** `TestEveryTradeEndsAsInTheNaiveLedgerAtEveryBudget`, `TestATradeWithPriorityThatLackedBothLegsGetsTheCashBehindItsSellersBacklog`.

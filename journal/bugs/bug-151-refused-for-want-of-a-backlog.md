@@ -45,4 +45,6 @@ On four real validators, with A's payment behind 26,000 others, B's payment to C
 **Cost.** A cycle in a backlog takes at least about three times as long, as the table shows. Entering a dated trade takes about a quarter longer, and each dated or short trade takes 32 to 120 bytes more, apart from the trees' spare room.
 A trade that will fail anyway may be refused later, and one with priority may settle where it would have been refused. A search that is cut short can delay a stranger, which is [bug 169](bug-169-too-many-sources-to-search.md). The snapshot has four more fields, and all nodes must have the same rules.
 
-**Test.** `TestADueTradeKeepsItsOneTryWhileItsCashIsInThePayersBacklog`, `TestATradeOfTopPriorityKeepsItsOneTryWhileItsCashIsHeldBack`, `TestPostponedTradesDoNotKeepOutTheOneThatTheyWaitFor`, `TestPostponedTradesDoNotWaitForEachOtherForLong`, `TestABacklogThatNeverEndsHoldsUpOthersOnlyForSoLong`, `TestABacklogCostsNoTradeItsOutcomeAndDelaysNoStranger`
+**Today.** Nothing is postponed or held back any more: [the settlement clock](../settlement-clock.md) decides in one order, and a backlog only delays it.
+
+**Test.** `TestEveryTradeEndsAsInTheNaiveLedgerAtEveryBudget`.

@@ -10,4 +10,6 @@
 
 **Cost.** These answers now wait for a new block, and take the sender's current key and nodes that remember every ref. Without those the command says that the instruction may have settled with another stamp. `submit` holds such lines back until the end of its file.
 
-**Test.** `TestADraftWhoseCosignerHasReplacedItsKeyGetsTheReceiptOfItsTwin`, `TestADraftThatHasExpiredGetsTheReceiptOfALaterTwin`, `TestATwinIsSoughtAfterARejectionWhoseGroundsMayBeNew`
+**Today.** Signing times, their books and twins are gone: [a ref is used once, for ever](../refs-once.md), and a desk sends again until it has a proven answer.
+
+**Test.** `TestEachRefHasOneAnswerHoweverItIsSent`, `TestAnExpiredTransferIsNotRejectedOnceItsKeyHasBeenReplaced`.

@@ -10,4 +10,6 @@
 
 **Cost.** The desk must look in its statement, since it does not get the twin's receipt. It may get the same cautious answer if the ref's only use was open for some blocks.
 
-**Test.** `TestATwinIsNotDeniedBecauseOtherTermsHaveUsedItsRefSince`
+**Today.** Signing times, their books and twins are gone: [a ref is used once, for ever](../refs-once.md), and a desk sends again until it has a proven answer.
+
+**Test.** `TestEachRefHasOneAnswerHoweverItIsSent`, `TestOtherTermsAreToldWhatBecameOfTheFirst`.

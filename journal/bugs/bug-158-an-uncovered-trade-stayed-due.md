@@ -13,4 +13,6 @@ The fix for [bug 151](bug-151-refused-for-want-of-a-backlog.md) has since replac
 **Cost.** A short `normal` trade waits while such a trade is due from its position, also if that is in a seller's backlog ([bug 149](bug-149-a-sellers-backlog-delays-others.md)). Meanwhile each block spends its spare retries on passing it over.
 A held back trade that only the backlog itself would cover keeps no `high` trade due ([bug 151](bug-151-refused-for-want-of-a-backlog.md)).
 
-**Test.** `TestATradeThatNoHeldBackCreditCoversHoldsUpNothing`, `TestADueTradeKeepsItsOneTryThoughAShortTradeGivesWayToIt`
+**Today.** Nothing is postponed or held back any more: [the settlement clock](../settlement-clock.md) decides in one order, and a backlog only delays it.
+
+**Test.** `TestEveryTradeEndsAsInTheNaiveLedgerAtEveryBudget`.

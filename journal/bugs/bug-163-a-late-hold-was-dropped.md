@@ -12,4 +12,4 @@
 
 **Rerun.** After 45 s of outage all three requests were completed, and the trade stayed on hold.
 
-**Test.** `TestAHoldThatGrewTooOldInAnOutageStillComesBeforeTheReleaseOfTheOtherSide`, `TestAReleaseThatGrewTooOldIsLateAndMayBeSentAgain`
+**Test.** `TestAHoldThatWaitedOutAnOutageStillComesBeforeTheReleaseOfTheOtherSide`, `TestNoDuplicateOfAReleaseLiftsALaterHold`.

@@ -10,4 +10,6 @@
 
 **Cost.** A field in the API. `ref already used` comes a block later, and on a network that has forgotten refs it takes an archive, as `expired` did already. So it does if the relays have pruned the block of the ref's use. Without one the command says that the instruction may have settled with another stamp.
 
-**Test.** `TestATwinIsNotDeniedBecauseOtherTermsHaveUsedItsRefSince`, `TestATwinIsRuledOutOnlyByCredibleNodesThatShowEveryUse`. `TestARefMovesAssetsAtMostOnceHoweverItIsSent` now also uses refs again for other terms, and fails if a command denies what had settled.
+**Today.** Signing times, their books and twins are gone: [a ref is used once, for ever](../refs-once.md), and a desk sends again until it has a proven answer.
+
+**Test.** `TestARefMovesAssetsAtMostOnceHoweverItIsSent`, `TestEachRefHasOneAnswerHoweverItIsSent`.

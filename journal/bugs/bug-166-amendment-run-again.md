@@ -12,4 +12,6 @@
 
 **Two machines at once.** A machine without the file can't see an amendment that has yet to reach a block, and makes a second. Each has a threshold's approvals and a true receipt, and the second changes nothing more: it sets the same values, or is refused. The harm was that one survived the retraction of the only serial shown. So the command now fails after its receipt if the same terms are under way with another serial, and names that. Serials must rise, so the earlier of the two is either accepted by then, or never. That takes credible nodes, and without them the command warns.
 
-**Test.** `TestAnAmendmentThatTwoMachinesHaveMadeAtOnceIsShownUnderBothSerials`, `TestAnAmendmentThatIsRunAgainIsMadeOnceUnlessItsSerialIsNamed`, `TestAmendmentsThatAreInForceGetTheirFirstReceipts`
+**Today.** The commands keep no serials or tries of their own. An amendment names the one before it, and has a ref.
+
+**Test.** `TestAmendmentsThatAreInForceGetTheirFirstReceipts`, `TestARefStandsForOneAmendment`.

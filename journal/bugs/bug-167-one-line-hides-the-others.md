@@ -10,4 +10,6 @@
 
 **Cost.** With `--in-order`, each line that may have a twin takes a block longer.
 
-**Test.** `TestALineWhoseTwinIsUnknownHidesNoOtherAnswerAndStopsAFileInOrder`
+**Today.** Signing times, their books and twins are gone: [a ref is used once, for ever](../refs-once.md), and a desk sends again until it has a proven answer.
+
+**Test.** `TestOnlyARefusalOrBadInputFailsPlainly`, `TestEachRefHasOneAnswerHoweverItIsSent`.

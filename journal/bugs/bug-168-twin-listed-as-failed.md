@@ -10,4 +10,6 @@
 
 **Cost.** Drawing a statement keeps a hash for each instruction of the period. A statement knows only its period, so a copy whose twin got in outside it is still listed, as the guide says. That row is true: this copy ended in the period, for that reason, and moved nothing. The twin's movement is in the statement of its own period, so each statement is complete and adds up. And a twin may be sent at any later time, so to heed it would make the statement of a closed period change.
 
-**Test.** `TestACopyIsNoFailureIfItsTwinGotIn`
+**Today.** Signing times, their books and twins are gone: [a ref is used once, for ever](../refs-once.md), and a desk sends again until it has a proven answer. So a ref has one outcome, and a statement one row for it.
+
+**Test.** `TestEachRefHasOneAnswerHoweverItIsSent`, `TestEveryStatementClosesAsTheLedgerStood`.

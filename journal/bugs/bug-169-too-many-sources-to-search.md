@@ -14,4 +14,6 @@
 
 **Cost.** None.
 
-**Test.** `TestABacklogDelaysNoStrangerThatManyTradesWouldPay`, which is expected to fail.
+**Today.** Nothing is postponed or held back any more: [the settlement clock](../settlement-clock.md) decides in one order, and a backlog only delays it. The case is the script `bug-169`, which is played at five budgets.
+
+**Test.** `TestScripts`, `TestEveryTradeEndsAsInTheNaiveLedgerAtEveryBudget`.

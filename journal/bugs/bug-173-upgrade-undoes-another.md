@@ -10,4 +10,4 @@
 
 **Cost.** A rule of the ledger has changed, but no format. An upgrade that was drafted before another started must be drafted and signed again, with `--again`.
 
-**Test.** `TestAnUpgradeThatWasMadeBeforeAnotherStartedCannotUndoIt`
+**Test.** `TestAnUpgradeThatWasMadeWithoutKnowingOfAnotherCannotUndoIt`.

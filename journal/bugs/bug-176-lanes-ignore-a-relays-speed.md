@@ -47,4 +47,6 @@ Bug 74's simulated case, with 24 relays, has no late row, and 6.1 s at worst.
 **Cost.** An honest relay that an attacker makes look wasteful has a narrower lane at a slow relay. It judges its lane by its own speed, so a slower relay may drop some of its copies, and then can't hold those against a censor.
 A relay that has just started guesses that it is slow, until it has timed its first checks.
 
-**Test.** `TestASlowRelaySpendsUnderAQuarterOfItsTimeOnReplays`
+**Today.** [Lanes](../lanes.md) have replaced this mempool's claims, tabs and quotas.
+
+**Test.** `TestRelaysThatReplayFillOnlyTheirExpressLanes`.

@@ -11,4 +11,6 @@ So in a backlog, a batch that waited for its check everywhere was offered by its
 
 **Cost.** A truly rare batch that has reached the proposer, and waits there for its check, is left for the other relays to fetch.
 
-**Test.** `TestAProposerPassesOnNothingThatOnlyWaitedForItsCheck`
+**Today.** [Lanes](../lanes.md) have replaced this mempool's claims, tabs and quotas.
+
+**Test.** `TestARelayThatWasBehindIsSentNothingTwiceAndBlamesNobody`.

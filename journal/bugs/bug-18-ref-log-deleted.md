@@ -10,4 +10,6 @@
 
 **Cost.** The disk holds both logs meanwhile. That goes for an archive's index of all refs too, if its first file is lost.
 
-**Test.** `TestARefLogThatCannotBeRecomputedIsKept`
+**Today.** There is no ref log to delete: [used refs are pages of the state](../refs-once.md), and go with each checkpoint.
+
+**Test.** `TestEveryCheckpointThatIsKeptKeepsItsRefs`, `TestAJumpOverAllRememberedRefsSurvivesAFailureAtAnyWrite`.

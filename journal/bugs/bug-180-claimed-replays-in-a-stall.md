@@ -11,4 +11,6 @@ With blocks of 1 MiB, a relay held 12 MB after 150 s where it had room for 6, an
 
 **Cost.** A relay that has no room looks up such a batch's instructions before it takes it, until it finds a fresh one. A batch that has none goes on its sender's tab.
 
-**Test.** `TestReplaysWithAClaimAreNotTakenOnceThereIsNoRoom`
+**Today.** [Lanes](../lanes.md) have replaced this mempool's claims, tabs and quotas.
+
+**Test.** `TestAStallKeepsMemoryAndTrafficFlat`, `TestRelaysThatReplayFillOnlyTheirExpressLanes`.

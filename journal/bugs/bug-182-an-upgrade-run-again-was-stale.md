@@ -10,4 +10,6 @@
 
 **Rerun.** The second draft, through the observer that was cut off, was refused. The first was accepted, and the other parameter stayed.
 
-**Test.** `TestAnUpgradeIsNotFilledInAgainFromAStateThatIsOlderThanItsSerial`
+**Today.** The commands keep no serials or tries of their own. An amendment names the one before it, and has a ref.
+
+**Test.** `TestAnUpgradeThatIsRunAgainUndoesNoLaterOne`, `TestAnAmendmentOvertakesEveryDraftThatFollowsTheSameOne`.

@@ -12,4 +12,6 @@
 
 **Rerun.** Both repeats printed the first receipt and failed: `set-stake` because its observer was behind, and `add-validator` because the validator had been retired.
 
-**Test.** `TestAnAmendmentIsNotCalledDoneOnTheWordOfANodeThatIsBehind`, `TestAddingAValidatorAgainIsNotCalledDoneOnceItHasBeenRetired`. A conviction has no test.
+**Today.** The commands keep no serials or tries of their own. An amendment names the one before it, and has a ref. A repeat under that ref gets its first receipt, and says that it was accepted before. It doesn't say whether a later one has undone it.
+
+**Test.** `TestARefStandsForOneAmendment`, `TestAnAmendmentIsNotCalledRetractedOnTheWordOfANodeThatIsBehind`.

@@ -20,4 +20,6 @@ On four validators that shared four busy cores, the day that had jammed cleared 
 
 **Cost.** A trade that needs more than its 4, 8 or 12 rounds after a backlog is decided as if there were none. If the trades that are then released leave a backlog of retries, the count starts again: with a cycle of 24 trades, 4 of 117 days of 200 took from 58 to 78 blocks. A large day takes more blocks than it did before bug 151 was fixed. Two fields of the snapshot have a new meaning, so all nodes must have the same rules.
 
-**Test.** `TestRetriesThatFindNothingToTryKeepNoBacklogGoing`, which is for a fault in our first version of this fix, and `TestALargeDayWithManyPrioritiesClearsSoonAfterItsBacklog`. For the full size, add `-day-work 4096 -day-trades 30000`.
+**Today.** Nothing is postponed or held back any more: [the settlement clock](../settlement-clock.md) decides in one order, and a backlog only delays it.
+
+**Test.** `TestEveryTradeEndsAsInTheNaiveLedgerAtEveryBudget`, `TestPrioritiesDoNotHalveALargeNight`.

@@ -10,4 +10,6 @@
 
 **Cost.** Such trades still wait for up to 13 cycles after the backlog.
 
-**Test.** `TestHeldBackTradesDoNotKeepEachOtherHeldBack`
+**Today.** Nothing is postponed or held back any more: [the settlement clock](../settlement-clock.md) decides in one order, and a backlog only delays it.
+
+**Test.** `TestEveryTradeEndsAsInTheNaiveLedgerAtEveryBudget`.

@@ -10,4 +10,6 @@
 
 **Cost.** In a backlog, a cycle numbers its candidates' positions twice.
 
-**Test.** `TestADueTradeInPartsKeepsItsBuyersCashWhenItIsNetted`, `TestAPostponedTradeInPartsKeepsItsSellersBonds`, `TestATradeThatNettingLeavesOutKeepsItsReserve`
+**Today.** Nothing is postponed or held back any more: [the settlement clock](../settlement-clock.md) decides in one order, and a backlog only delays it.
+
+**Test.** `TestEveryTradeEndsAsInTheNaiveLedgerAtEveryBudget`, `TestAPartWithPriorityKeepsOneLegWhenNettingBringsTheOther`.

@@ -24,4 +24,6 @@ Our first fix let every postponed trade lapse, which was bug 214. We also tried 
 **Cost.** A short trade lapses even if it was held back from a netting that would have covered it, or if its cash comes in time and its next turn doesn't. That costs most where trades give up before their second turn: on a second such day, 14,379 settled in place of 22,134.
 Its outcome `lapsed` comes only at its next turn. The snapshot has one more field for each trade, and all nodes must have the same rule.
 
-**Test.** `TestAPostponedTradeDoesNotSettleAfterItsGiveUpTime`, `TestATradeThatNettingPutsOffDoesNotSettleOnCashThatComesAfterItsGiveUpTime`, `TestATradeThatWasCoveredWhenItWasPostponedKeepsItsFirstTry`, `TestACheckpointRemembersThatAPostponedTradeWasShort`
+**Today.** Nothing is postponed or held back any more: [the settlement clock](../settlement-clock.md) decides in one order, and a backlog only delays it. The case is the script `bug-188`, which is played at five budgets.
+
+**Test.** `TestScripts`, `TestEveryTradeEndsAsInTheNaiveLedgerAtEveryBudget`.

@@ -10,4 +10,6 @@
 
 **Cost.** The lesser trades wait with it.
 
-**Test.** `TestATradeThatIsPostponedForRetriesKeepsItsReserve`
+**Today.** Nothing is postponed or held back any more: [the settlement clock](../settlement-clock.md) decides in one order, and a backlog only delays it.
+
+**Test.** `TestEveryTradeEndsAsInTheNaiveLedgerAtEveryBudget`.

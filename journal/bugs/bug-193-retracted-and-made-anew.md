@@ -10,4 +10,6 @@
 
 **Rerun.** The second machine got the first receipt, and failed with the advice to use `--again`.
 
-**Test.** `TestAMachineThatHasSeenAnAmendmentUnderWayDoesNotMakeItAnewOnceItIsRetracted`
+**Today.** The commands keep no serials or tries of their own. An amendment names the one before it, and has a ref.
+
+**Test.** `TestARefStandsForOneAmendment`, `TestAScriptThatIsRunAgainElsewhereMovesAndLoosensNothing`.

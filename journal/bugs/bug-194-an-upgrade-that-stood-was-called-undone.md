@@ -10,4 +10,6 @@
 
 **Rerun.** The first upgrade got its receipt, and succeeded.
 
-**Test.** `TestAnUpgradeStandsUntilALaterOneChangesWhatItAskedFor`, `TestAnOperatorThatReplacesItsKeyTwiceCanStillReplaceItInTheTable`
+**Today.** The commands keep no serials or tries of their own. An amendment names the one before it, and has a ref.
+
+**Test.** `TestAnOperatorThatReplacesItsKeyTwiceCanStillReplaceItInTheTable`, `TestAnUpgradeThatIsRunAgainUndoesNoLaterOne`.

@@ -10,4 +10,6 @@
 
 **Cost.** If the old try gets in after all, the new one fails, and leaves a file of keys that are never used. With a damaged file, a rotation that is in force already is followed by another.
 
-**Test.** `TestAnErrandIsNotHeldUpByALastTryThatIsOfNoUse`
+**Today.** `rotate-keys` keeps no file of its last try. It goes by the network's state and the keyring.
+
+**Test.** `TestARotationThatIsRunAgainMakesNoKeysWhileTheFirstIsUnderWay`.

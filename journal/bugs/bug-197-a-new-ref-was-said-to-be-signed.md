@@ -8,4 +8,6 @@
 
 **Fix.** A draft that has expired already is not postdated.
 
-**Test.** `TestANewRefWhoseGiveUpHasPassedIsNotSaidToHaveBeenSignedBefore`
+**Today.** Signing times, their books and twins are gone: [a ref is used once, for ever](../refs-once.md), and a desk sends again until it has a proven answer.
+
+**Test.** `TestNoClientLetsATradeSettleAfterItsGiveUpTime`.

@@ -10,4 +10,6 @@
 
 **Cost.** A real backlog that begins behind its member's postponed trades is noticed a round later.
 
-**Test.** `TestAFewNewTradesBehindPostponedOnesKeepNoBacklogGoing`
+**Today.** Nothing is postponed or held back any more: [the settlement clock](../settlement-clock.md) decides in one order, and a backlog only delays it.
+
+**Test.** `TestEveryTradeEndsAsInTheNaiveLedgerAtEveryBudget`.

@@ -12,4 +12,6 @@
 
 **Rerun.** The command through the observer said that it didn't know. The next got the second amendment's receipt, and nothing waited.
 
-**Test.** `TestANodeThatIsBehindDoesNotBringASpentSerialBackIntoTheBook`
+**Today.** The commands keep no serials or tries of their own. An amendment names the one before it, and has a ref.
+
+**Test.** `TestAnAmendmentIsNotCalledRetractedOnTheWordOfANodeThatIsBehind`.

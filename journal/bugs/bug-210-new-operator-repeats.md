@@ -12,4 +12,6 @@
 
 **Rerun.** The command and `cosign` both gave the serial for `--again`.
 
-**Test.** `TestANewOperatorIsToldHowToRepeatWhatTheOldOnesMade`
+**Today.** The commands keep no serials or tries of their own. An amendment names the one before it, and has a ref.
+
+**Test.** `TestANewOperatorIsToldWhatTheOldOnesHaveMade`.

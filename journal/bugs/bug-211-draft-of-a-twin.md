@@ -12,4 +12,6 @@
 
 **Rerun.** The second machine's `cosign` failed with the advice to use `--again`, and nothing waited.
 
-**Test.** `TestADraftThatWasSeenUnderWayIsNotMadeAnewOnceItIsRetracted`, `TestARetractionTakesBackEveryEarlierDraftOfTheSameTermsAndNoOther`, `TestAListThatASuspensionRetractedDoesNotComeBackByAnotherDraft`
+**Today.** The commands keep no serials or tries of their own. An amendment names the one before it, and has a ref.
+
+**Test.** `TestAListThatASuspensionRetractedDoesNotComeBackByAnotherDraft`, `TestOfTwoDraftsThatFollowOneAmendmentOnlyOneIsEverAccepted`.

@@ -32,4 +32,4 @@ We did not build these:
 
 What should work is to take a large submission first, and let it wait at the relay for its turn to be batched, so that only real instructions raise the odds. But clients give up on a relay that has not replicated a submission in 0.7 to 2 s, so their failover would have to change too.
 
-**Test.** `TestAStrangersJunkRaisesNoRelaysOdds`, which is expected to fail.
+**Test.** `TestAFloodThatBeginsEverywhereAtOnceDelaysNoQuietMember`.

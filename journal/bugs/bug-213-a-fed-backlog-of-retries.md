@@ -15,4 +15,6 @@ We weighed two other changes, and made none. A limit of 4, 8 or 12 cycles would 
 
 **Cost.** If a true backlog of retries lasts for over 64 cycles, a due trade is decided without it. It may be refused though its source was yet to come, or take what a higher trade would have had. That takes over 200,000 retries at once. All nodes must have the same rule. The snapshot's layout is the same.
 
-**Test.** `TestRetriesThatNeverEndHoldUpNoFundedTradeOfAStrangersForTenCycles`, which is expected to fail, and `TestRetriesThatNeverEndLetNoFundedTradeOfAStrangersLapse`. `TestRetriesThatNeverEndHoldUpAStrangerOnlyForSoLong` shows the bound.
+**Today.** Nothing is postponed or held back any more: [the settlement clock](../settlement-clock.md) decides in one order, and a backlog only delays it. The case is the script `bug-213`, which is played at five budgets.
+
+**Test.** `TestScripts`, `TestEveryTradeEndsAsInTheNaiveLedgerAtEveryBudget`.

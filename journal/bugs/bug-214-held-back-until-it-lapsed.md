@@ -10,4 +10,6 @@
 
 **Cost.** Bug 188 was open again, until a narrower fix. And in a rerun of that day 5,300 waiting trades still lapsed after their one try, so 23,800 settled, against 28,100 before the rules for a backlog. Those rules take about a dozen cycles where it took three. With no give-up times 29,200 settle.
 
-**Test.** `TestAWaitingTradeThatIsHeldBackPastItsGiveUpTimeStillGetsItsFirstTry`, `TestATradeThatDoesNotWaitAndIsHeldBackPastItsGiveUpTimeStillGetsItsTry`
+**Today.** Nothing is postponed or held back any more: [the settlement clock](../settlement-clock.md) decides in one order, and a backlog only delays it.
+
+**Test.** `TestEveryTradeEndsAsInTheNaiveLedgerAtEveryBudget`.

@@ -26,4 +26,6 @@ With the fix for every priority, on four validators, [bug 185](bug-185-a-large-d
 
 **Cost.** [Bug 169](bug-169-too-many-sources-to-search.md) is wider: a backlog of retries now delays the refusal of a normal trade that has too many sources, for up to 64 cycles. It lapses instead if its give-up time comes first. All nodes must have the same rule.
 
-**Test.** `TestATradeWithTooManySourcesToSearchWaitsForRetries`, and `TestATradeWithPriorityAndTooManySourcesToSearchWaitsForRetries`, which is expected to fail.
+**Today.** Nothing is postponed or held back any more: [the settlement clock](../settlement-clock.md) decides in one order, and a backlog only delays it. The case is the script `bug-220`, which is played at five budgets.
+
+**Test.** `TestScripts`, `TestEveryTradeEndsAsInTheNaiveLedgerAtEveryBudget`.

@@ -16,4 +16,6 @@ As for [bug 169](bug-169-too-many-sources-to-search.md), a real fix needs a sear
 
 **Cost.** None.
 
-**Test.** `TestATradeWithTooManySourcesToSearchWaitsForOneThatIsHeldBack`, which is expected to fail. `TestATradeWaitsForASourceThatIsHeldBackAfterABacklog` is its control.
+**Today.** Nothing is postponed or held back any more: [the settlement clock](../settlement-clock.md) decides in one order, and a backlog only delays it. The case is the script `bug-221`, which is played at five budgets.
+
+**Test.** `TestScripts`, `TestEveryTradeEndsAsInTheNaiveLedgerAtEveryBudget`.

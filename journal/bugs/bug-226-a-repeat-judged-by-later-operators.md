@@ -13,4 +13,4 @@ And an amendment whose first try had been rejected was called "no new one" by th
 
 **Rerun.** Each command got its first receipt.
 
-**Test.** `TestACommandGetsItsFirstReceiptThoughTheOperatorsHaveChanged`, `TestAMachineWithoutTheBookGetsTheFirstReceiptThoughTheOperatorsHaveChanged`
+**Test.** `TestACommandGetsItsFirstReceiptThoughTheOperatorsHaveChanged`, `TestASuspensionGetsItsFirstReceiptThoughTheOperatorsHaveChanged`.

@@ -16,7 +16,9 @@ Four more ways to the same end were closed:
 
 **Cost.** The gateway makes one more query in each turn that has instructions, and keeps 60 bytes for each of the member's instructions, not only its trades. A line of the book may end in `unasked` or `postdated`. See also bugs [24](bug-24-once-drafted.md) and [25](bug-25-true-new-since.md).
 
-**Test.** `TestNothingIsSignedOnTheWordOfAnArchiveThatIsBehind`, `TestATxIdIsNotNewOnTheWordOfAnArchiveThatIsBehind`, `TestTheSenderAsksAboutARefThatTheOtherSideHasNotedInTheSameBook`, `TestADraftThatHasBecomeTooOldIsRenewedOnlyIfItsRefIsStillUnused`, `TestATxIdThatAnotherMachineUsesWhileTheMessageIsOnItsWayIsNotSetFree`, `TestARefOfAnotherKindOfInstructionIsNoNewTxIdOnceTheNodesHaveForgottenIt`, and for the whole family `TestARefMovesAssetsAtMostOnceHoweverItIsSent`
+**Today.** Signing times, their books and twins are gone: [a ref is used once, for ever](../refs-once.md), and a desk sends again until it has a proven answer.
+
+**Test.** `TestATxIdThatAnotherMachineUsesWhileTheMessageIsOnItsWayIsNotSetFree`, `TestARefMovesAssetsAtMostOnceHoweverItIsSent`, `TestEachRefHasOneAnswerHoweverItIsSent`, `TestAForgottenRefGetsItsFirstAnswerFromAnArchiveThatIsNotTrusted`, `TestATxIdIsUsedOnceForEverAndTakesNoMemoryOnceItHasEnded`.
 
 That test plays 25 sequences in the suite, and more with `go test ./cmd/tidewater -run AtMostOnceHowever -sequences 10000 -parallel 13 -timeout 30m`, which takes 14 minutes on three cores.
 In those 10,000, 6,851 refs moved assets, and none twice. With a fix taken out, refs moved twice in 13 of 250 sequences for this bug, 2 of 250 for bug 24, 9 of 1,500 for bug 25, and 24 of 250 for bug 26.

@@ -29,4 +29,6 @@ We did not try going ahead whatever the position holds. That would give a lesser
 
 **Cost.** Such a trade settles before a higher one that is held back, so [the first promise of priority](../../docs/specification/lifecycle.md#what-priority-promises) has an exception. It leaves enough for the higher one. All nodes must have the same rule. The snapshot's layout is the same.
 
-**Test.** `TestRetriesThatNeverEndHoldUpATradeBehindAHeldBackOneOnlyForSoLong`, `TestATradeGoesAheadOnlyOnceItsPostponementsHaveRunOut`, `TestTradesThatKeepGivingWayKeepNoOtherFromGoingAhead` and `TestATradeWhosePostponementsHaveRunOutTakesNothingThatHeldBackOnesNeed`. `TestTomorrowsTradeDoesNotKeepATradeBehindAHeldBackOne` is expected to fail.
+**Today.** Nothing is postponed or held back any more: [the settlement clock](../settlement-clock.md) decides in one order, and a backlog only delays it. The case is the script `bug-232`, which is played at five budgets.
+
+**Test.** `TestScripts`, `TestEveryTradeEndsAsInTheNaiveLedgerAtEveryBudget`.

@@ -26,7 +26,7 @@ We tried to change each of the three rules, and kept none of the changes. These 
 | Change | Mends its case | What got worse |
 |---|---|---|
 | 1. A trade waits for such a source, unless it debits that position itself | Yes | Trades wait for each other again. 150 random gridlocks took up to 598 blocks in place of 187. Of 30 small days that gave up after 5 s, 16,405 trades settled in place of 16,915. |
-| 1. The same, only while the backlog is fresh | Yes | Up to 396 blocks in place of 199. Like the first, it fails `TestRetriesThatFindNothingToTryKeepNoBacklogGoing`. |
+| 1. The same, only while the backlog is fresh | Yes | Up to 396 blocks in place of 199. Like the first, it lets retries that find nothing to try keep a backlog going. |
 | 2. A short trade that was held back outlives its time while it is covered | Yes | It breaks the promise of the give-up time for more trades. Of two days of 30,000 that gave up after 5 s, 51,307 settled in place of 49,259, but 7,185 after that time in place of 5,137, and 1,782 were refused in place of 1,522. |
 | 3. A cycle also nets all its candidates on trial, and those that this would settle count as covered | No | A cycle nets twice. One of the pair is then refused, since a trade doesn't wait for its sources after its give-up time. |
 
@@ -34,4 +34,6 @@ A trade that is held back until its give-up time has to lapse, settle late, or t
 
 **Cost.** Bug 220 is open again for trades with priority. All nodes must have the same rule.
 
-**Test.** `TestDueTradesLetNoTradeLapseBehindOneWithTooManySourcesToSearch` and `TestRetriesCostNoTradeItsOutcomeBehindOneThatWaitsForThemInVain`, which are expected to fail. `TestAHopelessTradeCostsNoLesserOneItsOutcomeIfNoBacklogCouldCoverIt` is their control. `TestRetriesCostNoTradeItsOutcomeBehindOneWithTooManySourcesToSearch` shows what is mended.
+**Today.** Nothing is postponed or held back any more: [the settlement clock](../settlement-clock.md) decides in one order, and a backlog only delays it. The case is the script `bug-233`, which is played at five budgets.
+
+**Test.** `TestScripts`, `TestEveryTradeEndsAsInTheNaiveLedgerAtEveryBudget`.

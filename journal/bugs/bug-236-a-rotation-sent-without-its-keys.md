@@ -12,4 +12,6 @@
 
 **Rerun.** The second run made new keys, and the validator voted after a restart.
 
-**Test.** `TestARotationWhoseNewKeysAreGoneIsNeitherSentNorFinished`
+**Today.** `rotate-keys` keeps no file of its last try. It goes by the network's state and the keyring.
+
+**Test.** `TestARotationThatIsRunAgainMakesNoKeysWhileTheFirstIsUnderWay`.

@@ -12,4 +12,6 @@
 
 **Rerun.** The command made new keys, and the validator voted with only the file that it named.
 
-**Test.** `TestARotationIsOverOnceALaterOneHasReplacedItsKeys`
+**Today.** `rotate-keys` keeps no file of its last try. It goes by the network's state and the keyring.
+
+**Test.** `TestARotationThatIsRunAgainMakesNoKeysWhileTheFirstIsUnderWay`.

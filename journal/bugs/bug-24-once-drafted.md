@@ -15,4 +15,6 @@ The second missed two runs with `--renew` at once, of which one postdates. Each 
 
 **Cost.** Without `--postdate`, a draft may be too old after the window, which is ten minutes on a busy network. It was good for a day. The command says by when to submit it. A desk that gives `--postdate`, `--stamp` or `--anew` and breaks its word can still pay twice. To need no word, the ledger would have to reserve a ref when it is drafted.
 
-**Test.** `TestTwoRunsThatRenewARefAtOnceAgreeOnItsStamp`, `TestARefThatWasSignedBeforeIsNotPostdatedUnawares`, `TestTheSendersWordForOnePostdatedDraftDoesNotCoverTheNext`, `TestATransferThatWasOnceDraftedSettlesOnlyOnce`, `TestARefMovesAssetsAtMostOnceHoweverItIsSent`
+**Today.** Signing times, their books and twins are gone: [a ref is used once, for ever](../refs-once.md), and a desk sends again until it has a proven answer.
+
+**Test.** `TestARefMovesAssetsAtMostOnceHoweverItIsSent`, `TestEachRefHasOneAnswerHoweverItIsSent`, `TestADraftWithALongLifeGetsItsFirstReceipt`, `TestAReservedCopyOutlastsTheLedgersMemory`.

@@ -12,4 +12,6 @@
 
 **Rerun.** The move was made anew, and came into force.
 
-**Test.** `TestAMoveIsOverOnceALaterOneHasReplacedItsAddresses`
+**Today.** `rotate-keys` keeps no file of its last try. It goes by the network's state and the keyring.
+
+**Test.** `TestARepeatedRotationBringsNoOldAddressBack`, `TestTheSameAddressesAgainMakeNoRotation`.

@@ -13,4 +13,6 @@
 **Fix.** None. Letting it keep its try is bug 188, and [the other rules that we measured](bug-188-settled-after-its-give-up.md) let more lapse. It would have to be tried on each credit, as a waiting trade is, and we have not built that.
 We keep the fix, since a trade that has lapsed can be instructed again, and one that has settled too late can't be undone.
 
-**Test.** `TestAPostponedTradeWhoseCashComesInTimeDoesNotLapse`, which is expected to fail.
+**Today.** Nothing is postponed or held back any more: [the settlement clock](../settlement-clock.md) decides in one order, and a backlog only delays it. The case is the script `bug-246`, which is played at five budgets.
+
+**Test.** `TestScripts`, `TestEveryTradeEndsAsInTheNaiveLedgerAtEveryBudget`.

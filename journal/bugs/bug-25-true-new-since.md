@@ -12,4 +12,6 @@ The first fix missed that a gateway did not wait for a `TIME` that had yet to co
 
 **Cost.** A new ref waits, and a command may time out with nothing sent, while the chain has stalled for over 30 s, its time is over 30 s behind the desk's clock, or the only archive is behind. Such an instruction used to be handed to the relays at once.
 
-**Test.** `TestAGatewayWaitsForANewSinceThatHasYetToCome`, `TestATrueNewSinceDoesNotPayTwiceWhenBlocksAreDatedEarly`, `TestANewGatewayAsksAboutWhatWasSignedAfterTheTimeOfItsFirstBlock`, `TestARefMovesAssetsAtMostOnceHoweverItIsSent`
+**Today.** Signing times, their books and twins are gone: [a ref is used once, for ever](../refs-once.md), and a desk sends again until it has a proven answer.
+
+**Test.** `TestARefMovesAssetsAtMostOnceHoweverItIsSent`, `TestEachRefHasOneAnswerHoweverItIsSent`, `TestACommandThatIsRunAgainMovesNothingWithOrWithoutACache`.

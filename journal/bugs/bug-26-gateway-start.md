@@ -10,4 +10,4 @@
 
 **Cost.** A new gateway can't start during a stall, or with a clock that is far ahead. What settled in the three intervals before a first start may be confirmed by both gateways.
 
-**Test.** `TestTheFinalBlockIsNotWhereOneRelayPutsIt`, `TestANewGatewayDoesNotStartFromAnOldBlock`, `TestATxIdThatTheLedgerRejectedIsNotFreeIfTheGatewayDidNotSendIt`, `TestARefMovesAssetsAtMostOnceHoweverItIsSent`
+**Test.** `TestTheFinalBlockIsNotWhereOneRelayPutsIt`, `TestANewGatewayDoesNotStartFromAnOldBlock`, `TestARefMovesAssetsAtMostOnceHoweverItIsSent`, `TestOnlyARejectionByTheGatewayLeavesTheTxIdFree`.

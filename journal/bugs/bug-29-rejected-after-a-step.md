@@ -10,4 +10,4 @@
 
 **Cost.** A replaced key can learn that a ref has been used, and whether it is open, once the block is pruned. A retry that has only replaced keys, and whose step is pruned, gets its ending when the client next sends it, which may take 30 s.
 
-**Test.** `TestATradeWhoseBlockIsPrunedIsNotRejectedWhoeverHasReplacedAKey`, `TestWhatHasHadAStepIsNeverCalledRejected`, `TestANodesClockRejectsNothingThatHasSettled`
+**Test.** `TestWhatHasHadAStepIsNeverCalledRejected`, `TestANodesClockRejectsNothingThatHasSettled`, `TestATradeWhoseBlockIsPrunedConfirmsNoGuessToAReplacedKey`.

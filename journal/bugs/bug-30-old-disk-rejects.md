@@ -10,4 +10,6 @@
 
 **Cost.** `Acknowledgement` gains `final_height` and `ask_again`, and `SubmitResponse` gains `final_height`. A rejection takes 0.5 s more for each relay that is asked while it is behind. After a restart in a stall, a node rejects nothing until the chain moves.
 
-**Test.** `TestAnObserverWithAnOldDiskRejectsNothingThatHasSettled`, `TestANodeThatIsNotCurrentSaysNothingUnproved`, `TestNoRejectionIsBelievedFromBelowWhatTheClientHadVerified`, `TestAClientThatFindsItselfBehindForgetsWhatItWasTold`, `TestARelayThatWasBehindIsAskedAgain`, sdk/typescript/test/client.test.ts
+**Today.** A rejection decides nothing, so a client has no node's word to forget.
+
+**Test.** `TestAnObserverWithAnOldDiskRejectsNothingThatHasSettled`, `TestANodeThatIsNotCurrentSaysNothingUnproved`, `TestNoRejectionIsBelievedFromBelowWhatTheClientHadVerified`, `TestARelayThatWasBehindIsAskedAgain`, sdk/typescript/test/client.test.ts

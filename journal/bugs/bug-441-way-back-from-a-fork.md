@@ -13,4 +13,6 @@ So they have to vote below heights at which they have voted, and `spec/checks/re
 
 **The cost.** Validators sign some heights twice, as any quorum must that continues the shorter chain. Until it has passed the other, a malicious validator can stall it again with the other's seal. The other chain's handovers are removed by hand. In one run on starved cores, a ledger node of the shorter chain had reached the longer's height before it halted, so operators must check each. If all have, they need a backup or an observer's copy.
 
-`TestOnlyTheHandoversOfAChainThatWasGivenUpAreSetAside`, `TestTheLongerChainOfAForkCanBeKept`, `TestTheShorterChainOfAForkCanBeKept`. The last, and the case on real processes, now follow the manual's new steps.
+**Today.** `tidewater restart` has replaced those steps.
+
+**Test.** `TestOnlyTheHandoversOfAChainThatWasGivenUpAreSetAside`, `TestEitherChainOfAForkCanBeKept`.

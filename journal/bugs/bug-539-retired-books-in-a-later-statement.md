@@ -10,4 +10,4 @@
 
 **Cost.** A statement is drawn again if the table changes meanwhile and the parts don't tie. A file that the earlier program drew across a handover is refused if its parts don't tie, as when a day's books were taken in the same moment. It can be drawn again.
 
-**Test.** `TestARetiredTableVouchesForNoPartOfALaterStatement`, `TestEveryKindOfProofWarnsOfARetiredTable`.
+**Test.** `TestARetiredTableVouchesForNoPartOfALaterStatement`, `TestEveryKindOfProofOfARetiredTableHasItsOwnStatus`.

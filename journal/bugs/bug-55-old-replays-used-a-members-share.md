@@ -10,4 +10,4 @@ So did instructions that never had an outcome and never can, such as those signe
 **Fix.** The mempool asks whether executing the instruction would do anything: `Replica.IsDoneWith`. What is too old, or lacks the right signers, counts against the relay that sent it. Archives and other relays now agree about that.
 Instructions that are postdated beyond the member's quota still count as the member's, since they get their outcome later.
 
-**Test.** `TestReplaysThatAreTooOldDoNotUseUpTheirSendersShare`, `TestWhatCanGetNoOutcomeIsDoneWith`
+**Test.** `TestWhatCanGetNoOutcomeIsDoneWith`, `TestReplaysBelowTheirBarDoNotUseUpTheirSendersShare`.

@@ -16,4 +16,6 @@ So a canvass lists only checked batches, and a batch that another relay offers i
 
 **Cost.** A proposer that is behind with its checks gets longer offers. A relay that is a block behind, just as a member first uses a new key, drops that batcher's batches until it has the block. It gets them again from an announcement, or when a block names them.
 
-**Test.** `TestBatchesWithAnUnknownKeyDoNotStarveTheChecksOfOthers`, `TestACandidateWithAnUnknownKeyIsCheckedOnceForEachFinalBlock`, `TestABannedRelaysWaitingForgeriesAreNotChecked`, `TestAFailedBatchTakesNoneWithItThatTheProposerOwes`, `TestAnOfferedBatchIsKeptAfterTheCanvassHasEnded`, `TestAnAccomplicesOfferGetsNoMoreFailingBatchesChecked`
+**Today.** [Lanes](../lanes.md) have replaced this mempool's claims, tabs and quotas.
+
+**Test.** `TestBatchesWithAnUnknownKeyDoNotStarveTheChecksOfOthers`, `TestACandidateWithAnUnknownKeyIsCheckedOnceForEachFinalBlock`, `TestABannedRelaysWaitingForgeriesAreNotChecked`, `TestAFailedBatchTakesNoneWithItThatTheProposerOwes`, `TestAProposerGetsWhatEachRelayHoldsThoughALiarOffersItFirst`.

@@ -12,4 +12,6 @@ The first fix read it only once, and so lost a batch whose key the ledger had ye
 
 **Cost.** A restart looks up each instruction that it loads. Restored batches are kept for 4 rounds and not 16, and a relay lists one of its own again only once a desk has sent it an instruction in that batch. Desks do, since the restart has ended their streams.
 
-**Test.** `TestARestartLoadsOnlyTheNewestBatchesThatThereIsRoomFor`, `TestARestartChargesNoRelayForTheBatchesThatNameIt`, `TestTheOnlyHolderOfARatifiedBlocksBatchFindsItBehindAnyJunk`, `TestAStoredBatchIsReadAgainOnceItsKeyIsKnown`, `TestAStoredBatchIsReadAgainIfItsKeyCameDuringItsCheck`
+**Today.** [Lanes](../lanes.md) have replaced this mempool's claims, tabs and quotas.
+
+**Test.** `TestAStoredBatchIsReadAgainOnceItsKeyIsKnown`, `TestARestartedRelayServesWhatItStored`, `TestTheOnlyHolderOfARatifiedBlocksBatchFindsItOnItsDisk`.

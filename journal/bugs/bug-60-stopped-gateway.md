@@ -16,4 +16,6 @@ At first that look had the steps too, which a counterparty can multiply by `HOLD
 
 **Cost.** Replies keep the ledger's order, so they still come after those for a flood. `WatchOutcomes` has the new field `only_sent`.
 
-**Test.** `TestInstructionsWhoseRepliesWaitBehindAFloodDoNotCloseTheInbox`, `TestALongFloodDoesNotHoldUpTheInboxOfAGatewayWithoutAnArchive`, `TestARefThatIsUsedBehindALongFloodIsNoNewTxId`, `TestALookAheadMayTakeLongerThanATurn`, `TestASentHistoryHasNothingThatOthersHaveSent`, `TestASentHistoryHasNoSteps`, `TestReceiptsThatTakeLongerThanATurnAreFetchedOnceWhileMessagesGoOn`, `TestAHistoryGoesOnWhenAQuietTimeIsFollowedByABusyOne`, `TestAnotherMembersAllegementsDoNotHoldUpTheInbox`
+**Today.** The gateway reads the proven feed of its member's history, and has no look-ahead of its own.
+
+**Test.** `TestInstructionsWhoseRepliesWaitBehindAFloodDoNotCloseTheInbox`, `TestReceiptsThatTakeLongerThanATurnAreFetchedOnceWhileMessagesGoOn`, `TestAnotherMembersAllegementsDoNotHoldUpTheInbox`, `TestAFeedGoesOnWhereItsOnlyNodeBrokeOff`, `TestAHoldWaitsForNothingButItsOwnTrade`.

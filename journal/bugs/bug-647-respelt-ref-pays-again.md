@@ -17,4 +17,6 @@ To refuse the refs that a spreadsheet *would* change needs no history, but does 
 
 **Cost.** A desk with such refs needs `--exact-refs` once it has over 65,536 outcomes, when nodes don't give them all in 5 s, and to repeat a file with a replaced key. Up to about 10 MB of reading, and 5 s, for such a file. At first there was no such bound, and an independent model-run test showed that a slow line or a paused archive kept the file from being sent. Then one read from a paused archive used up the 5 s, so each read now gets half of what is left.
 
-**Test.** `TestAFileWhoseRefsWereRespeltIsNotPaidAgain`, `TestARefThatLostItsLastDigitsIsNotPaidAgain`, `TestARefThatBecameADateIsNotPaidAgainThoughItsAccountWasRespeltToo`, `TestARefWhoseFirstSpellingIsOutOfReachIsNotPaidAgain`, and those of `csvfile/respelling.go`. The bound of 5 s has no test.
+**Today.** The search for other spellings is gone: [a ref that could be respelt is refused](../exact-refs.md).
+
+**Test.** `TestAFileWhoseRefsWereRespeltIsNotPaidAgain`, `TestOfANameAndItsRespellingAtMostOnePasses`.

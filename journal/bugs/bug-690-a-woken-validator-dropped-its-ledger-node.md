@@ -10,4 +10,4 @@
 
 **Cost.** One that stops following the chain just then, and still answers pings and has its links, is not replaced for its lag.
 
-**Test.** `TestAValidatorThatWasAwayBlamesItsLedgerNodeOnlyForWhatLasts`
+**Test.** `TestAValidatorThatWasFrozenBlamesItsLedgerNodeOnlyForWhatLasts`.

@@ -10,4 +10,6 @@
 
 **Cost.** Up to 5 s for each.
 
-**Test.** `TestARespeltRefOfASecondKeyIsNotPaidAgain`.
+**Today.** The search for other spellings is gone: [a ref that could be respelt is refused](../exact-refs.md).
+
+**Test.** `TestAFileWhoseRefsWereRespeltIsNotPaidAgain`, `TestOfANameAndItsRespellingAtMostOnePasses`, `TestEveryColumnWithARefIsCheckedAsTheFileIsRead`.

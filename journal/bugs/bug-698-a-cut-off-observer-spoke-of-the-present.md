@@ -10,4 +10,4 @@
 
 **Cost.** Such questions fail while no relay is in reach, even if the chain has stalled. For those first seconds of a cut the answers can still be old, as in [bug 569](bug-569-stale-answers-on-waking.md).
 
-**Test.** `TestAnObserverSpeaksOfThePresentInAStallButNotWhileItIsCutOff`.
+**Test.** `TestEveryReadIsFreshOrFails`.

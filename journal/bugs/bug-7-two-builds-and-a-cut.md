@@ -20,4 +20,4 @@ Closing blocks of rival parents can share an iteration with one build, and that 
 **Cost.** The slack of bug 1. A closing block's iteration may be a multiple of 2^20 above its parent's. A stall at a closing height costs one more empty block in each answer to a Sync.
 Verifiers of receipts still ask only `check_stake_percent` of an Execute certificate, since the seal's honest signers asked for the rest.
 
-**Test.** `TestTwoBuildsAndAShortCutDoNotStopTheChainForGood`, `TestLedgerNodesThatSignUnderTwoBuildsDoNotStopTheChainForGood`, `TestNoTwoGroupsOfLedgerNodesBothMakeACertificate`, `TestAClosingBlockThatOnlyLeavesHoldLeadsToARetry`, `TestOnlyTwoClosingBlocksOfOneParentLeadToARetry`, `TestALedgerNodeChecksTheRetryOfAClosingBlockThatItIsNeverShown`
+**Test.** `TestTwoBuildsAndAShortCutDoNotStopTheChainForGood`, `TestLedgerNodesThatSignUnderTwoBuildsDoNotStopTheChainForGood`, `TestAClosingBlockThatOnlyLeavesHoldLeadsToARetry`, `TestOnlyTwoClosingBlocksOfOneParentLeadToARetry`, `TestALedgerNodeChecksTheRetryOfAClosingBlockThatItIsNeverShown`, `TestAThirdNeitherMakesNorBlocksACertificateOfLedgerNodes`, `TestWhatTheLedgerNodesCertificatesNeed`.

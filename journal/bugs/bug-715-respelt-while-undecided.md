@@ -14,4 +14,4 @@
 
 **Cost.** About 80 bytes on disk each time that such a line is sent.
 
-**Tests, deleted with that fix.** `TestARespeltRefIsNotSentWhileItsFirstSpellingIsUndecided`. `TestARefThatWasRespeltInARareWayIsNotPaidAgain` is expected to fail. The case of another machine has no test.
+**Test.** `TestAFileWhoseRefsWereRespeltIsNotPaidAgain`, `TestOfANameAndItsRespellingAtMostOnePasses`.

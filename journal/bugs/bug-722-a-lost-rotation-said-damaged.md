@@ -8,4 +8,4 @@
 
 **The cost.** A store that garbles a write gets that advice too.
 
-`TestARotationWhoseWriteIsReplacedAtOnceSaysHowToGoOn`.
+**Test.** `TestOfTwoRotationsAtOnceOnlyOneTakesEffectWhereverTheSlowerIsHeldOrCutShort`.

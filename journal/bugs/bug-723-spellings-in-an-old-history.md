@@ -10,4 +10,6 @@
 
 **Cost.** A file with such refs takes up to a block longer, and needs `--exact-refs` in a stall or with a fast clock.
 
-**Test.** `TestAnOldHistoryRulesOutNoRespelling`.
+**Today.** The search for other spellings is gone: [a ref that could be respelt is refused](../exact-refs.md).
+
+**Test.** `TestAFileWhoseRefsWereRespeltIsNotPaidAgain`, `TestOfANameAndItsRespellingAtMostOnePasses`.

@@ -41,4 +41,6 @@ Five more draws of the computers' speeds, played to the end of the first burst a
 While it is stopped, its batches take a round trip longer, and no relay that has stopped it forwards them. It can still be left unread by a relay that is over a second behind on its link, for 2 s for each batch that is in the link beyond the depth. No run has shown that.
 A network that has [collapsed with no attacker](bug-77-collapse-on-crowded-machines.md) seems to fare worse. In five crowded returns that were late either way, the mean of the late rows rose from 28,000 to 36,000, and was 31,000 without the sample. We have not traced that. Five that were on time still are.
 
-**Test.** `TestABatcherIsNotLeftUnreadForBatchesThatALiarHasPassedOnFirst`, `TestLiarsCannotGetAForwarderLeftUnreadByPaddingTheirBundles`, `TestALiarCannotKeepAForwarderFromPassingOnABatchersBundle`, `TestOneTinyOldBatchDoesNotKeepABundleFromBeingPassedOn`, `TestHalfABlockThatAProposerHasRepackedNeedNotBeFetched`, `TestReplaysCostOtherRelaysAtMostABlockInEachInterval`, `TestARelayThatSendsReplaysWithoutPauseIsLeftUnread`, `TestOneRelayMayCarryAllTheLoadWhileOthersReplayIt`, `TestARelayThatIsMadeToLookWastefulKeepsItsLaneForOtherMembers`, `TestAnHonestRelayThatBatchesCopiesForManyMembersIsNotLeftUnread`, `TestARelayThatGoesOnCopyingWhatWaitsIsLeftUnread`, `TestAnHonestRelayStopsWhenToldAndSoIsNeverLeftUnread`, `TestARelayThatIsBehindWithItsChecksStillLeavesReplayersUnread` and `TestAProposerNamesNoBatchOfReplaysForOneFreshInstruction`
+**Today.** [Lanes](../lanes.md) have replaced this mempool's claims, tabs and quotas.
+
+**Test.** `TestRelaysThatReplayFillOnlyTheirExpressLanes`, `TestALiarIsLeftUnreadBeforeAQuarterOfABlockHasBeenReadInVain`, `TestAnHonestForwarderThatIsMadeToSendCopiesStopsAndIsNotLeftUnread`, `TestAMemberAloneMayFillBlocksThroughOneRelay`.

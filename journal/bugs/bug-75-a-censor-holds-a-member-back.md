@@ -19,4 +19,6 @@ Proposer and judge now rank a batch behind the members' lines alone, and none of
 
 **Cost.** A censor whose blocks are full can leave petitions out. A proposer may repack half a block, where it was a third. A member with a very long line may wait behind its own smaller batches.
 
-**Test.** `TestAnHonestBlockIsNotRefusedWhateverMixOfBatchesWaits`, `TestAFloodThatIsMixedWithReplaysGetsNoHonestBlockRefused`, `TestAFullBlockMayNotHoldMembersToThreeTransfers`, `TestAFullBlockMayNotHoldABusyMemberToItsShareForTheSakeOfAFlood` and `TestAMemberGetsItsShareOfABlockHoweverItsTransfersArePacked`
+**Today.** [Lanes](../lanes.md) have replaced this mempool's claims, tabs and quotas.
+
+**Test.** `TestNoBlockThatACensorFillsMayLeaveOutAQuietMember`, `TestOnlyWhatMembersHavePaidForExcusesLeavingOutABulkLane`.

@@ -15,4 +15,6 @@ Eight numbers are now kept for what a block has wronged, and an expired batch ke
 **Cost.** A batch grows by 65 bytes, and costs its batcher a signature. Other relays check that only when a judgement turns on it. Offers grow by 5 bytes a batch.
 What a batcher makes beyond 24 waiting batches, as in a stall, a censor can leave out of one block. So it can, for a minute, with the batches of an honest relay that has made a double by accident. The desks' second relays then batch those again.
 
-**Test.** `TestBatchesThatACensorNeedNeverTakeCannotUseUpABatchersNumbers`, `TestANumberIsNotUsedAgainWhileItsExpiredBatchIsStillFresh`, `TestMorePrivateBatchesThanAnOfferListsGetNoHonestProposerRefused`, `TestAProposerThatRepacksStillShowsADouble`, `TestOnlyATrueDoubleOfWaitingBatchesExcusesACensor`, `TestWhatWasBatchedWithoutAClaimGetsOneWhenABlockLeavesItOut` and `TestAFaultyBatchersClaimIsTrustedForOnlyOneBlock`
+**Today.** [Lanes](../lanes.md) have replaced this mempool's claims, tabs and quotas.
+
+**Test.** `TestBatchesShownToOneRelayEachGetNoHonestProposerRefused`, `TestRelaysThatForkTheirLanesGetNoHonestProposerRefused`, `TestEveryAttackOnTheDefaultsKeepsThePromisedWaitOfTheProductionClient`.

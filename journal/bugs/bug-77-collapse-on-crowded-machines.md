@@ -132,4 +132,4 @@ Cuts of at least 32 KiB brought back the stalls, and sorting a submission by its
 After a power cut of crowded machines, ledger nodes start 2 to 5 s later: with 46 real validators and 10 s of darkness, the worst wait went from 17.3 to 21.1 s, and no row was late. From a slowdown of 8 on, a faulty proposer that withholds its candidate's batches wastes up to 2.4 s in place of 0.6 s, faulty collectors up to 1.6 s of a round, and an emergency block or a first repeat comes up to 1.8 s later.
 Whoever has had submissions refused for some seconds can then get one in at every relay at once, beyond the window. On a crowded machine an archive says `repairing` for up to 16 times as long. For up to 15 s after links have been congested, a missing batch is asked for 1 s later.
 
-**Test.** `TestAStallsBacklogDrainsOnCoresThatOnlyJustCarryTheLoad`, `TestCrowdedRelaysProposeNoRivalWhileACandidateAwaitsItsCheck`, `TestOnACrowdedMachineTheLowestTicketHasLongerToItselfUnlessItIsUnfit`, `TestALargeSubmissionIsSoonLetInWhileTheWindowStaysEmpty`, `TestLedgerNodesAreBackInTimeAfterAPowerCutOfAComputerWithCoresToSpare`, `TestRowsAreAnsweredInTimeWhenACrowdReturnsInABurstToTheComputerOfThoseWhoStayed`, `TestLedgerNodesThatWaitForTheirTurnsStartOnceTheChainNeedsThem`, `TestRelaysThatAreShortOfBandwidthSettleHalfOfWhatTheirLinesCarry`, `TestRelaysThatShareAFullLinkKeepSettlingAndSpeedUpWhenItHasRoom`, `TestFaultyRelaysCannotSlowABatcherByFeigningCongestion`, `TestACrowdedMachineFillsItsGapsMoreSlowlyButNeverStops`, `TestProposersThatCanvassSendNoRelayWhatItHas`. What is left: `TestAComputerThatOnlyJustCarriesItsRelaysKeepsTheWaitAfterACrowdHasReturned`
+**Test.** `TestAStallsBacklogDrainsOnCoresThatOnlyJustCarryTheLoad`, `TestCrowdedRelaysProposeNoRivalWhileACandidateAwaitsItsCheck`, `TestOnACrowdedMachineTheLowestTicketHasLongerToItselfUnlessItIsUnfit`, `TestALargeEnvelopeWithNoDispatchGetsPastLightTraffic`, `TestLedgerNodesAreBackInTimeAfterAPowerCutOfAComputerWithCoresToSpare`, `TestRowsAreAnsweredInTimeWhenACrowdReturnsInABurstToTheComputerOfThoseWhoStayed`, `TestLedgerNodesThatWaitForTheirTurnsStartOnceTheChainNeedsThem`, `TestRelaysThatAreShortOfBandwidthSettleHalfOfWhatTheirLinesCarry`, `TestRelaysThatShareAFullLinkKeepSettlingAndSpeedUpWhenItHasRoom`, `TestFaultyRelaysCannotSlowABatcherByFeigningCongestion`, `TestACrowdedMachineFillsItsGapsMoreSlowlyButNeverStops`, `TestAHealthyNetworkSendsAndChecksEverythingOnceAndMissesNoBlock`. What is left: `TestAComputerThatOnlyJustCarriesItsRelaysKeepsTheWaitAfterACrowdHasReturned`

@@ -10,4 +10,4 @@
 
 **Cost.** `SettleResponse` gains the event `ask_again`. A submission that some relay has rejected, and that a block has left out, is checked by all the connected relays.
 
-**Test.** `TestTwoLiarsCannotHoldBackARejection`, `TestANodeThatHoldsNoCopyCannotHaveAnotherPassedBy`, `TestAnInstructionThatGrowsTooOldWhilePendingIsSoonAnswered`, sdk/typescript/test/client.test.ts
+**Test.** `TestTwoLiarsCannotHoldBackARejection`, `TestANodeThatHoldsNoCopyCannotHaveAnotherPassedBy`, `TestAnInstructionThatFallsBelowItsBarWhilePendingIsSoonAnswered`, sdk/typescript/test/client.test.ts

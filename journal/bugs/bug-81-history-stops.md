@@ -8,4 +8,6 @@
 
 **Fix.** After any failure the next read is of one block, and after a timeout it has twice as long.
 
-**Test.** `TestAHistoryGoesOnWhenAQuietTimeIsFollowedByABusyOne`
+**Today.** A history comes in pages of bounded size, and a feed goes on where it broke off.
+
+**Test.** `TestAFeedGoesOnWhereItsOnlyNodeBrokeOff`, `TestAnEntryEndsAtItsCountOrItsSize`.

@@ -41,4 +41,4 @@ No attack that is written stacks all of its tricks on one transfer, so these fig
 
 We also had a relay pass a validated block on to all others if it came late. The marked test still failed: where that block can't be ratified, everyone then waits for it.
 
-**Test.** `TestAClosingBlockCannotBeGivenATicket`, `TestAnAttestationThatIsShownEarlyEarnsNoVeto`, `TestRelaysThatAreCutOffInTurnKeepThePromisedWait`, `TestAStudysDeskKeepsThePromisedWaitThoughItsRelaysAreCutOffInTurn`, and the TypeScript client's "turns from silent nodes as soon as the desk of the simulator's studies does". `TestARivalThatFewRelaysAreShownHoldsUpNoHonestBlock` is expected to fail, and shows one trick's cause.
+**Test.** `TestAClosingBlockCannotBeGivenATicket`, `TestAnAttestationThatIsShownEarlyEarnsNoVeto`, `TestRelaysThatAreCutOffInTurnKeepThePromisedWait`, `TestTheClientKeepsThePromisedWaitThoughItsRelaysAreCutOffInTurn`, and the TypeScript client's "turns from silent nodes as soon as the desk of the simulator's studies does". `TestARivalThatFewRelaysAreShownHoldsUpNoHonestBlock` is expected to fail, and shows one trick's cause.

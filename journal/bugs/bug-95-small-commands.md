@@ -8,4 +8,4 @@
 
 **Fix.** Nothing is asked about an amendment's ref. Both programs refuse unknown subcommands at every level. The guide makes the observer's home in `/var/lib/tidewater`.
 
-**Test.** `TestAnAmendmentIsCosignedWithoutAnArchiveAndOffline`, `TestAMistypedSubcommandFails`, `TestTheGuideMakesEachHomeWhereTheUnitLooks`
+**Test.** `TestAMistypedSubcommandFails`, `TestTheGuideMakesEachHomeWhereTheUnitLooks`, `TestADraftIsWrittenAndCosignedOffline`.

@@ -62,7 +62,7 @@ The case of bug 498 was run again on real processes, once with each build and it
 
 ## Starting afresh
 
-A new client was answered at once, so an old one now does what a restart would. If blocks bring no receipt for 30 s, the Go client closes every link, forgets its bans and suspicions, and sends again. The next time, after 60 s, it gives up its tails too. If it sees no block at all, it replaces one link each 30 s, since only a new link can tell a stall from deaf ones. `TestAClientThatGetsNothingWhileBlocksGoOnStartsAfresh` spoils a client in four ways, of which three were for good before. The cost is one more sending of what waits, when an overloaded network gives a desk nothing for that long.
+A new client was answered at once, so an old one now does what a restart would. If blocks bring no receipt for 30 s, the Go client closes every link, forgets its bans and suspicions, and sends again. The next time, after 60 s, it gives up its tails too. If it sees no block at all, it replaces one link each 30 s, since only a new link can tell a stall from deaf ones. Its test spoilt a client in four ways, of which three were for good before. The cost is one more sending of what waits, when an overloaded network gives a desk nothing for that long.
 
 The TypeScript client holds nothing across calls but its list of those under way. A call whose transport or signer ignored its deadline stayed on that list for ever, and its node was never called again. Every call now ends at its deadline.
 
