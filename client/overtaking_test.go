@@ -101,8 +101,8 @@ func TestAHoldIsNotSealedWithItsSendersPayments(t *testing.T) {
 				c.queue[0].foundNoRoom = true
 			}
 			for range 4 {
+				c.reviewSubmissions(c.now())
 				c.heldUp[1] = math.MaxInt64
-				c.takeHoldsFromEnvelopes()
 				tick()
 			}
 			if refs := refsInQueue(c); refs != want || !c.queue[len(c.queue)-1].express {

@@ -23,7 +23,7 @@ type Parameters struct {
 	// is 0, every height runs in emergency mode.
 	SequentialIterations uint32 `json:"sequential_iterations"`
 	// ParallelIterations is how many relays win a ticket to propose in emergency mode,
-	// on average: so many that the chance of all being absent is negligible.
+	// on average: so many that the chance of all being absent is negligible. From protocol version 5, fewer than 8 count as 8.
 	ParallelIterations uint32 `json:"parallel_iterations"`
 	// IterationTimeout is how long a sequential iteration has before the next opens. It covers the few one-way trips
 	// from proposal to validation. It doesn't grow from one iteration to the next: a timeout that fires early costs

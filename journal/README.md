@@ -1054,7 +1054,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1480](bugs/bug-1480-repayment-has-no-supply-row.md) | a repayment left the issuer's statement with the bonds outstanding | mended |
 | [1481](bugs/bug-1481-the-forecast-misses-payouts-and-claims.md) | the forecast misses unapproved payouts, and claims on a bond that is being repaid | **open** |
 | [1482](bugs/bug-1482-a-claims-debit-and-an-acceptances-quantity.md) | a claim between two clients has no debit, and an acceptance has only the rest | mended |
-| [1483](bugs/bug-1483-serve-failed-common-clients.md) | `serve` failed common clients | **open** |
+| [1483](bugs/bug-1483-serve-failed-common-clients.md) | `serve` failed common clients | mended |
 | [1484](bugs/bug-1484-lesser-faults-of-the-console.md) | lesser faults of the console | **open** |
 | [1485](bugs/bug-1485-a-revoked-key-signs-a-restart.md) | a suspended operator's revoked key signed a restart that took over a healthy chain | **open** |
 | [1486](bugs/bug-1486-a-restore-stops-below-the-reported-height.md) | a restore lost receipts that the bucket was reported to have | mended |
@@ -1092,12 +1092,12 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1518](bugs/bug-1518-a-false-replicated-costs-two-blocks.md) | a censor that says "replicated" costs a row two blocks | **open** |
 | [1519](bugs/bug-1519-a-start-starves-on-a-full-machine.md) | a start starves on a full machine, and a starved node gives up its checkpoint | mended |
 | [1520](bugs/bug-1520-repair-has-no-bound-in-time.md) | repair has no bound in time, and a gap hides all below it | **open** |
-| [1521](bugs/bug-1521-a-rolled-back-relay-proposes-twice.md) | a relay that is rolled back in a stall proposes twice, though its peers remember | **open** |
-| [1522](bugs/bug-1522-one-parallel-iteration-is-late.md) | with no sequential iteration and one parallel one, transfers are late | **open** |
+| [1521](bugs/bug-1521-a-rolled-back-relay-proposes-twice.md) | a relay that is rolled back in a stall proposes twice, though its peers remember | mended |
+| [1522](bugs/bug-1522-one-parallel-iteration-is-late.md) | with no sequential iteration and one parallel one, transfers are late | mended |
 | [1523](bugs/bug-1523-an-install-waits-for-ever-on-a-standby.md) | the manual's install waits for ever on a standby | **open** |
 | [1524](bugs/bug-1524-an-observer-grows-through-a-stall.md) | an observer grows through a stall, with each repeat | **open** |
-| [1525](bugs/bug-1525-slow-disks-are-called-wrong-clocks.md) | slow disks are reported as wrong clocks | **open** |
-| [1526](bugs/bug-1526-a-used-quota-is-missed.md) | a used-up quota of cores is missed where `cpuacct` is mounted apart | **open** |
+| [1525](bugs/bug-1525-slow-disks-are-called-wrong-clocks.md) | slow disks are reported as wrong clocks | mended |
+| [1526](bugs/bug-1526-a-used-quota-is-missed.md) | a used-up quota of cores is missed where `cpuacct` is mounted apart | mended |
 | [1527](bugs/bug-1527-the-audit-misses-a-relays-votes.md) | the audit misses the votes of a relay whose ledger node is behind | mended |
 | [1528](bugs/bug-1528-a-black-start-with-a-night-takes-85-seconds.md) | a black start leaves 835,000 rows late, and the worst waits 85 s | **open** |
 | [1529](bugs/bug-1529-liars-packets-fill-crowded-machines.md) | with 490 relays and a fifth of stake misbehaving, 192,000 rows are late | **open** |
@@ -1111,7 +1111,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1546](bugs/bug-1546-a-killed-gateway-rejects-a-timely-link.md) | a killed gateway rejects a link that came in time | mended |
 | [1547](bugs/bug-1547-a-repeat-failed-like-a-refusal-without-the-agent.md) | with the agent down, a repeat failed like a refusal | mended |
 | [1548](bugs/bug-1548-open-links-slow-the-whole-gateway.md) | open linked trades slow the whole gateway | mended |
-| [1549](bugs/bug-1549-remarks-swallow-a-line-or-an-amount.md) | a column of remarks swallows a line, or most of an amount | **open** |
+| [1549](bugs/bug-1549-remarks-swallow-a-line-or-an-amount.md) | a column of remarks swallows a line, or most of an amount | mended |
 | [1550](bugs/bug-1550-an-allegement-gives-a-date-that-its-side-lacks.md) | an allegement gives a settlement date that its side lacks | mended |
 | [1551](bugs/bug-1551-a-check-passes-a-bucket-that-cannot-be-restored.md) | `bucket check` passed a bucket that could not be restored | mended |
 | [1552](bugs/bug-1552-restart-lost-forgets-an-earlier-restart.md) | after two restarts, `restart lost` vouched for heights that the first had undone | mended |

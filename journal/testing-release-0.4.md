@@ -51,11 +51,7 @@ Seven more testers, none of whom had written what it tested. The first five had 
 
 Our own runs at full size found bug 1734, which a fix had caused.
 
-**Tests that second readers found looser,** and that are not yet mended:
-
-- `TestAHoldIsNotSealedWithItsSendersPayments` calls `takeHoldsFromEnvelopes` itself, so no test notices if the client doesn't.
-- The simulator's `judge.banned` allows any ban of a validator that was ever faulty, and `tryEveryAttack` allows any ban under three more strategies.
-- `TestABannedPeerThatShowsItsPassGetsNoHandshake` takes a second's silence for a refusal.
+**Four tests that second readers found looser** are strict again. `TestAHoldIsNotSealedWithItsSendersPayments` goes through the client's own review. The simulator's judge lets a validator that has lost its record be banned only for signing twice, and `tryEveryAttack` checks each ban's reason. `TestABannedPeerThatShowsItsPassGetsNoHandshake` no longer takes silence for a refusal.
 
 **Leads.**
 

@@ -52,6 +52,8 @@ type Steady struct {
 	// jumpedAt is when the present jump was first seen, or zero. slept is what suspended returned last.
 	jumpedAt time.Time
 	slept    time.Duration
+	// finalAt is when the last five blocks became final.
+	finalAt []time.Time
 	// lead is how far the last final block was dated ahead of this clock, and far is set if that is too far, either way.
 	lead time.Duration
 	far  bool
@@ -106,7 +108,9 @@ func (c *Steady) Compare(dated time.Time, tolerated time.Duration) {
 		c.anchor, c.lead = c.read(), c.lead-jump
 	}
 	c.borneOut = c.borneOut || -usualAge <= c.lead && c.lead <= tolerated
-	if c.lead >= -farAge {
+	// A block is also old if it has been slow to become final, but then so have the last two pairs.
+	c.finalAt = append(c.finalAt[max(len(c.finalAt)-4, 0):], now)
+	if delay := max(now.Sub(c.finalAt[0])-2*tolerated, 0); c.lead >= -farAge-delay {
 		c.oldSince = time.Time{}
 	} else if c.oldSince.IsZero() {
 		c.oldSince = now

@@ -173,9 +173,6 @@ func TestTheOldBlocksThatEndAStallAreNoSignOfAWrongClock(t *testing.T) {
 // With syncs of 2.5 s, each block is dated rightly when it is proposed, and becomes final 46 s later. A node tells its clock only
 // of the second moment. A cure must tell it of the first too, and so must this test then.
 func TestBlocksThatAreOnlySlowToBecomeFinalBlameNoClock(t *testing.T) {
-	if openbug.Fails(t, 1525, "46s behind this node's clock") {
-		return
-	}
 	m := running(0)
 	for range 3 {
 		proposedAt := m.Now().Round(0)

@@ -22,6 +22,10 @@ var (
 	restOfNumber = regexp.MustCompile(`^\d{1,3}(\.\d+)?$`)
 	numberLike   = regexp.MustCompile(`^\s*\d[\d.,'’\p{Zs}]*$`)
 	notDigits    = regexp.MustCompile(`\D`)
+	// withWords captures a number that has a currency, a dash or words after it. In a remark, beforeText takes any text but the
+	// rest of a date.
+	withWords  = regexp.MustCompile(`(?s)^(\d+(?:\.\d+)?)(?:\.\p{Pd}|\p{Zs}|\p{Sc}|\pL{3}$)`)
+	beforeText = regexp.MustCompile(`(?s)^(\d+(?:\.\d+)?)(?:[^\d./:-]|[./:-](?:\D|$))`)
 )
 
 // Number returns a field without separators of thousands, and with a point before any decimals. A spreadsheet saves a
@@ -84,7 +88,7 @@ func (r *Row) mayHaveShiftedLine(column string, decimals int) bool {
 	if !r.commaSeparated || place < 0 || !slices.ContainsFunc(r.remarks, func(remark int) bool { return remark > place && remark < len(r.fields) }) {
 		return false
 	}
-	next := strings.TrimSpace(r.fields[place+1])
+	next := r.numberAt(place + 1)
 	if !restOfNumber.MatchString(next) {
 		return false
 	}
@@ -99,7 +103,19 @@ func (r *Row) mayHaveShiftedLine(column string, decimals int) bool {
 	nextColumn := slices.Index(r.places, place+1)
 	isAmount := nextColumn >= 0 && strings.HasSuffix(r.columns[nextColumn], "amount")
 	return strings.Contains(next, ".") && len(strings.TrimRight(fraction, "0")) <= decimals &&
-		(!isAmount || place+2 < len(r.fields) && numberLike.MatchString(r.fields[place+2]))
+		(!isAmount || place+2 < len(r.fields) && numberLike.MatchString(r.numberAt(place+2)))
+}
+
+// numberAt returns a field, without any words that follow a number at its start.
+func (r *Row) numberAt(place int) string {
+	field, start := strings.TrimSpace(r.fields[place]), withWords
+	if slices.Contains(r.remarks, place) {
+		start = beforeText
+	}
+	if parts := start.FindStringSubmatch(field); parts != nil {
+		return parts[1]
+	}
+	return field
 }
 
 // decimalsOf returns a number's decimals, if it is in one of the notations.

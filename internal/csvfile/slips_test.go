@@ -6,8 +6,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-
-	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 // A typedFile is what its author wrote, and the rows that were meant.
@@ -31,7 +29,7 @@ func typeFile(random *rand.Rand, slips bool) (file typedFile) {
 			case forPeople.MatchString(column) && isSlip:
 				text = `"`
 			case forPeople.MatchString(column):
-				text = pick("", "", "rent", `"rent, May"`, "\"rent,\nand heat\"", "\"rent\n\"")
+				text = pick("", "", "rent", "12/03 rent", "1.2.2027", `"rent, May"`, "\"rent,\nand heat\"", "\"rent\n\"")
 			case isSlip && (column == "quantity" || column == "amount"):
 				whole, fraction, _ := strings.Cut(text, ".")
 				thousands, point := pick(",", ",", "", " ", "\u00a0", "'", "."), ","
@@ -42,8 +40,9 @@ func typeFile(random *rand.Rand, slips bool) (file typedFile) {
 					point = "."
 				}
 				if text = whole + point + (fraction + "00")[:2]; thousands == "," && strings.Trim(fraction, "0") == "" {
-					text = pick(text, whole)
+					text = pick(text, whole, whole+".-")
 				}
+				text += pick("", "", " EUR", "EUR", "€", "\u00a0€", " euros net")
 			}
 			fields = append(fields, text)
 		}
@@ -100,12 +99,20 @@ func TestATypedFileIsReadAsItsAuthorMeantOrRefused(t *testing.T) {
 }
 
 func TestNoAmountIsCutAtItsCommaBecauseWordsFollowIt(t *testing.T) {
-	if openbug.Fails(t, 1549, "is read as") {
-		return
-	}
 	for _, amount := range []string{"1,497.50 EUR", "1,497.-"} {
 		if rows, err := readTyped("ref,give_up,quantity,amount,remarks\nT-1,,5000," + amount + "\n"); err == nil {
 			t.Errorf("%s is read as %v", amount, rows)
+		}
+	}
+}
+
+func TestAFieldThatOnlyBeginsWithDigitsIsNotTakenForTheRestOfANumber(t *testing.T) {
+	for _, text := range []string{
+		"give_up,amount,ref,quantity,remarks\n,500,1A,5000,rent\n", "give_up,amount,ref,quantity,remarks\n,500,123/1,5000,rent\n",
+		"give_up,ref,amount,quantity,remarks\n,A,5.00,500,12 March\n", "give_up,ref,quantity,amount,remarks\n,A,5000,500.00,2 weeks\n",
+	} {
+		if _, err := readTyped(text); err != nil {
+			t.Errorf("%q: %v", text, err)
 		}
 	}
 }

@@ -1,7 +1,5 @@
 # Bug 1549: a column of remarks swallows a line, or most of an amount
 
-**Open.** A third test found that words after the number still hide the slip: under `amount,remarks`, `1,497.50 EUR` and `1,497.-` are read as 1.00. The rule asks that the whole next field be the rest of a number. To ask only that it begin so would refuse more sound remarks, and was not tried. `TestNoAmountIsCutAtItsCommaBecauseWordsFollowIt` is expected to fail.
-
 **Found by** an independent model-run test of the clients.
 
 **How it showed.** In a typed file, two ditto marks (`"`) as remarks make the second line a part of the first one's remark. And `1,497.50` just before an empty remark pays 1.00. `submit` has status 0, though its totals show it.
@@ -14,8 +12,10 @@
 
 **So was a second.** It had its own idea of a number, which left out `1 497,50` and a quantity of `1,500.00`, and it still counted separators. The third began with a property over 20,000 typed files. That also found short lines between dittos, two dittos on one line, and `1500,00` as a quantity.
 
+**And the third.** Words after the number hid the slip, so `1,497.50 EUR` and `1,497.-` were read as 1.00. Now the next field need only begin with the rest of a number. In a remark anything may follow that but the rest of a date. In another column only a space, a dash or a currency may, since an account such as `123/1` often follows a quantity. The property types such words too.
+
 To parse each doubtful line a second time, with the two fields joined, would refuse less. But every reader of a file would then need a pass without effects.
 
-**Cost.** In a file with commas and remarks, a quantity under 1,000 can't come just before a field of three digits, nor a whole amount before one of up to three. Write the amount with decimals, or put the remarks first. A quantity and an amount such as `1,500.00` are refused only if a number follows, such as a remark of digits. A remark of several lines can't end in a separator, nor in a line end if it has a separator.
+**Cost.** In a file with commas and remarks, a quantity under 1,000 can't come just before a field of three digits, nor a whole amount before one of up to three. That includes a remark such as `2 weeks`. Write the amount with decimals, or put the remarks first. A quantity and an amount such as `1,500.00` are refused only if a number follows, such as a remark of digits. A remark of several lines can't end in a separator, nor in a line end if it has a separator.
 
-**Test.** `TestATypedFileIsReadAsItsAuthorMeantOrRefused`, `TestARemarkSwallowsNoLineAndNoPartOfAnAmount`, `TestTwoColumnsOfRemarksSwallowNoLine` and `TestNoNumberWithACommaShiftsALineIntoItsRemark`.
+**Test.** `TestATypedFileIsReadAsItsAuthorMeantOrRefused`, `TestARemarkSwallowsNoLineAndNoPartOfAnAmount`, `TestTwoColumnsOfRemarksSwallowNoLine`, `TestNoAmountIsCutAtItsCommaBecauseWordsFollowIt`, `TestAFieldThatOnlyBeginsWithDigitsIsNotTakenForTheRestOfANumber` and `TestNoNumberWithACommaShiftsALineIntoItsRemark`.

@@ -56,7 +56,6 @@ func (x *Exchange) Instructions() ([]map[string]string, error) {
 	_ = control.SetReadDeadline(time.Now().Add(patience)) // If the connection has ended, the read says so.
 	text, err := io.ReadAll(http.MaxBytesReader(x.writer, x.body, MaxBytes))
 	if errors.As(err, new(*http.MaxBytesError)) {
-		x.dropBody()
 		return nil, errTooLarge
 	} else if err != nil {
 		return nil, err
@@ -78,8 +77,12 @@ func (x *Exchange) Instructions() ([]map[string]string, error) {
 	return all, nil
 }
 
-// dropBody reads the rest of a body that is too large. Some clients read no answer until they have sent it all.
+// dropBody reads the rest of a body that is refused. Some clients read no answer until they have sent it all.
 func (x *Exchange) dropBody() {
+	awaitsConsent := x.Header.Get("Expect") != "" && (x.body == nil || x.body.read == 0)
+	if awaitsConsent || x.answering || x.lines != nil {
+		return
+	}
 	_ = http.NewResponseController(x.writer).SetReadDeadline(time.Now().Add(patience))
 	_, _ = io.CopyN(io.Discard, x.Body, maxDropped) // A caller that goes on for longer is cut off.
 }

@@ -80,6 +80,11 @@ func (h *handler) serve(x *Exchange) (err error) {
 		return &Error{Status: http.StatusUnauthorized, Err: errors.New(`send the header "Authorization: Bearer", with the text of the file that --credential names`)}
 	}
 	shell.Trust(x.Request)
+	defer func() {
+		if err != nil {
+			x.dropBody()
+		}
+	}()
 	at := slices.IndexFunc(h.calls, func(call Call) bool { return call.Path == x.URL.Path })
 	if at < 0 {
 		return &Error{Status: http.StatusNotFound, Err: errors.New("there is no such call: see /v1/openapi.json")}
@@ -98,9 +103,6 @@ func (h *handler) serve(x *Exchange) (err error) {
 		}
 	}
 	if x.ContentLength > MaxBytes {
-		if x.Header.Get("Expect") == "" { // Otherwise the caller has yet to send it.
-			x.dropBody()
-		}
 		return errTooLarge
 	}
 	x.body = &weighedBody{ReadCloser: x.Body, room: h.room}

@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
-	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 // post gives a handler a request. Its length is -1 if it comes in chunks.
@@ -75,9 +74,6 @@ func TestFalseIsAnEmptyFieldUnlessItSaysMore(t *testing.T) {
 }
 
 func TestABodyThatFindsNoRoomIsReadToItsEndBeforeTheAnswer(t *testing.T) {
-	if openbug.Fails(t, 1483, "bytes are unread") {
-		return
-	}
 	var handler http.Handler
 	text := "[" + strings.Repeat(" ", MaxBytes-2) + "]"
 	handler = serving(func(*Exchange) error { // Each waits for the next, until the room is full.

@@ -147,7 +147,7 @@ func (b *budget) countSent(from, to *process, message overlay.Message, at time.D
 		for _, ballot := range message.Ballots {
 			spend(ballotOf{about, ballot.Signer}, eachVote)
 		}
-		if b.judge.bans == 0 { // The search for a false vote sends the others on in smaller bundles.
+		if len(b.judge.bans) == 0 { // The search for a false vote sends the others on in smaller bundles.
 			spend(about, bundlesOfVotes)
 		}
 	case *overlay.Sync, *overlay.Choice:
@@ -225,7 +225,7 @@ func (b *budget) countRead(from, to *process, size int) {
 // countChecks lets a validator verify each thing once, however often it comes. Only what is false costs more, and then its sender is banned.
 func (b *budget) countChecks(from, to *process, message overlay.Message) {
 	caughtUp := min(len(b.proved[to.machine]), checksInAProof*int(b.judge.ratified))
-	if done := to.bill.Count[costs.VoteChecks] - caughtUp; done > b.checks[to.machine]+ownSums && !to.faulty && b.judge.bans == 0 {
+	if done := to.bill.Count[costs.VoteChecks] - caughtUp; done > b.checks[to.machine]+ownSums && !to.faulty && len(b.judge.bans) == 0 {
 		b.fail("%v has verified %d signatures, and has had reason to verify %d", to, done, b.checks[to.machine])
 	}
 	about, _ := adversary.Subject(message)

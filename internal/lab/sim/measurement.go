@@ -22,8 +22,8 @@ type Measurement struct {
 	Peaks            Peaks
 	// Tricks counts what attackers did, by name.
 	Tricks map[string]int
-	// Bans counts the times that an honest validator banned an attacker.
-	Bans int
+	// Bans has the reason each time that an honest validator banned an attacker.
+	Bans []string
 }
 
 // String is one line, for a study that takes hours and is read while it runs.
@@ -33,7 +33,7 @@ func (m Measurement) String() string {
 		tricks = append(tricks, fmt.Sprint(name, " ", m.Tricks[name]))
 	}
 	return fmt.Sprintf("%-*s seed %5d  worst %5.2f s  retried %2d of %2d  bans %5d  leaf: %v  relay: %v  tricks: %s", nameWidth, m.Kind, m.Seed,
-		m.Waits.Quantile(1).Seconds(), m.Retried, m.Heights, m.Bans, m.Peaks.Leaf, m.Peaks.Relay, strings.Join(tricks, ", "))
+		m.Waits.Quantile(1).Seconds(), m.Retried, m.Heights, len(m.Bans), m.Peaks.Leaf, m.Peaks.Relay, strings.Join(tricks, ", "))
 }
 
 // Waits are lengths of time in rising order: as a rule, from submitting a

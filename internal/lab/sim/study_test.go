@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
+	"github.com/tidewater-clearing/tidewater/internal/validator/overlay"
 )
 
 func smallStudy(t *testing.T, validators int) Study {
@@ -101,7 +102,7 @@ func tryEveryAttack(t *testing.T, study Study, seeds int, tricks map[string]stri
 					study.Version = genesis.OldestVersion
 					results, err := Each(0, seeds, study.Attack)
 					must.Succeed(t, err)
-					if summary := Summarize(results); summary.Worst >= promisedWait || results[0].Bans > 0 {
+					if summary := Summarize(results); summary.Worst >= promisedWait || len(results[0].Bans) > 0 {
 						t.Fatalf("%+v", summary)
 					}
 				})
@@ -122,13 +123,15 @@ func tryEveryAttack(t *testing.T, study Study, seeds int, tricks map[string]stri
 			if trick := tricks[strategy]; trick != "" && !slices.ContainsFunc(results, func(m Measurement) bool { return m.Tricks[trick] > 0 }) {
 				t.Errorf("no attacker %s", trick)
 			}
-			if strategy == "equivocate" && results[0].Bans == 0 {
+			if strategy == "equivocate" && len(results[0].Bans) == 0 {
 				t.Error("no equivocator was shed")
 			}
 			// The last two stay beyond their quotas, which earns a ban after half a minute.
-			earnsBans := strings.Contains(strategy, "forge") || slices.Contains([]string{"lie-and-flood", "equivocate", "pester-relays", "crowd-tallies"}, strategy)
-			if !earnsBans && results[0].Bans > 0 {
-				t.Errorf("attackers were banned %d times, so they have sent what no longer passes for honest", results[0].Bans)
+			const overQuota = "it keeps sending more than its quota"
+			earned := map[string]string{"equivocate": overlay.SignedTwice, "pester-relays": overQuota, "crowd-tallies": overQuota}[strategy]
+			unearned := slices.DeleteFunc(results[0].Bans, func(reason string) bool { return reason == earned })
+			if forges := strings.Contains(strategy, "forge") || strategy == "lie-and-flood"; !forges && len(unearned) > 0 {
+				t.Errorf("attackers were banned %d times, first as %q, so they have sent what no longer passes for honest", len(unearned), unearned[0])
 			}
 		})
 	}

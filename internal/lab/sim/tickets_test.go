@@ -8,16 +8,12 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/testkit"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
-	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 // A third of the waves have no winner, and it takes several in a row to make a row late. So it plays seeds until one does that.
 func TestRowsAreOnTimeWithOneParallelIterationAndNoSequentialOne(t *testing.T) {
 	testkit.Slow(t)
 	t.Parallel()
-	if openbug.Fails(t, 1522, "with one parallel iteration, [0-9]+ rows are late") {
-		return
-	}
 	for seed := range uint64(40) {
 		lateWith := func(parallel uint32) int {
 			play := playOf(4, 30*time.Second)

@@ -49,7 +49,7 @@ func (j *judge) checkWork(p *process) {
 		}
 	}
 	use(&done.packets, float64(len(p.stirredInEvent))/linked, packetBudget, "packets")
-	if j.bans == 0 && j.handovers == 0 {
+	if len(j.bans) == 0 && j.handovers == 0 {
 		use(&done.checks, float64(j.meter.Spent.Count[costs.VoteChecks])/checked, checkBudget, "signature checks")
 	}
 	done.at, done.height = j.now, j.ratified

@@ -103,6 +103,9 @@ func usedBy(root fs.FS, group string) (used time.Duration) {
 	if _, err := fmt.Sscanf(string(text), "usage_usec %d", &used); err == nil {
 		return used * time.Microsecond
 	}
+	if below, isApart := strings.CutPrefix(group+"/", "sys/fs/cgroup/cpu/"); isApart { // Otherwise it is in cpu,cpuacct.
+		group = path.Join("sys/fs/cgroup/cpuacct", below)
+	}
 	text, _ = fs.ReadFile(root, path.Join(group, "cpuacct.usage"))
 	_, _ = fmt.Sscan(string(text), &used)
 	return used

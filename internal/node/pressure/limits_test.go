@@ -5,8 +5,6 @@ import (
 	"testing"
 	"testing/fstest"
 	"time"
-
-	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 func TestTheTightestLimitsOfTheControlGroupsCount(t *testing.T) {
@@ -62,9 +60,6 @@ func TestAContainerHasNoMoreTimeToSpareThanItsQuotaLeaves(t *testing.T) {
 }
 
 func TestAUsedQuotaIsSeenWhereItsAccountIsMountedApart(t *testing.T) {
-	if openbug.Fails(t, 1526, "it has 1s to spare") {
-		return
-	}
 	root, now, idle := fstest.MapFS{}, time.Now(), time.Duration(0)
 	for file, text := range map[string]string{
 		"proc/self/cgroup": "3:cpuacct:/\n2:cpu:/\n",

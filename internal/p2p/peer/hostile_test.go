@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/p2p/gate/gatetest"
+	"github.com/tidewater-clearing/tidewater/internal/p2p/health"
 	"github.com/tidewater-clearing/tidewater/internal/p2p/peer"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/testkit"
@@ -182,19 +183,19 @@ func TestStrangersHandshakesAreRationed(t *testing.T) {
 }
 
 func TestABannedPeerThatShowsItsPassGetsNoHandshake(t *testing.T) {
+	testkit.Slow(t)
 	r := record(t, 2)
 	config := r.posing(r.Configs[1].Key, 0)
 	config.NextProtos = append(config.NextProtos, peer.NewPass(r.Configs[1].Key, config.NextProtos[0], 0))
 	must.Get(tls.Dial("tcp", r.victim(), config)).Close()
-	for range 3 { // A ban may end while this test is starved.
-		r.Transports[0].Ban(1, "test")
-		socket, err := tls.DialWithDialer(&net.Dialer{Timeout: time.Second}, "tcp", r.victim(), config)
-		if err != nil {
-			return
-		}
+	endsAt := time.Now().Add(health.BanTime)
+	r.Transports[0].Ban(1, "test")
+	if socket, err := tls.Dial("tcp", r.victim(), config); err == nil { // The call waits for the ban to end.
 		socket.Close()
+		if left := time.Until(endsAt); left > 0 {
+			t.Errorf("it completed the handshake with %v of its ban left", left)
+		}
 	}
-	t.Error("it completed the handshake")
 }
 
 // A caller that shows no pass can't be made to wait, so it is refused.

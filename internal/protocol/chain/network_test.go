@@ -11,6 +11,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain/chaintest"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/rule"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
@@ -123,6 +124,7 @@ func TestTicketsAreWonInProportionToStake(t *testing.T) {
 	const heights = 2000
 	network := chaintest.New(t, append([]uint64{60}, slices.Repeat([]uint64{2}, 70)...), func(file *genesis.File) {
 		file.Parameters.RelayStakePercent, file.Parameters.ParallelIterations = 100, 3
+		file.Version = genesis.Version(rule.EveryWaveHasTickets) - 1 // Later, 3 counts as 8.
 	})
 	random := rand.New(rand.NewPCG(1, 2))
 	winners, largestFirst, decided := 0, 0, 0

@@ -6,6 +6,7 @@ import (
 	"math/big"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/bls"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/rule"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
@@ -30,7 +31,7 @@ func (n *Network) TicketMessage(height uint64, wave uint32) []byte {
 // TicketIteration returns the iteration that a ticket wins, without checking its signature.
 //
 // The signature's hash picks a point below the relays' total stake. The ticket wins if that point is below
-// ParallelIterations times its holder's stake, and the nearer the point is to zero, the lower the ticket's iteration.
+// the mean number of winners times its holder's stake, and the nearer the point is to zero, the lower the ticket's iteration.
 // So every unit of stake has the same chance of being first.
 func (n *Network) TicketIteration(ticket *Ticket, wave uint32) (iteration uint32, won bool) {
 	if !n.proposerSet.Has(ticket.Proposer) {
@@ -40,11 +41,22 @@ func (n *Network) TicketIteration(ticket *Ticket, wave uint32) (iteration uint32
 	places := uint64(WaveLength - 1 - first)
 	digest := sha256.Sum256(ticket.Signature[:])
 	place := product(binary.BigEndian.Uint64(digest[:]), n.relayStake, places)
-	place.Div(place.Rsh(place, 64), product(uint64(n.Parameters.ParallelIterations), n.Table.Of(ticket.Proposer)))
+	place.Div(place.Rsh(place, 64), product(n.winners(), n.Table.Of(ticket.Proposer)))
 	if !place.IsUint64() || place.Uint64() >= places {
 		return 0, false
 	}
 	return wave*WaveLength + first + uint32(place.Uint64()), true
+}
+
+// leastWinners leaves one wave in 270 with no proposer while 30% of stake is away. With one winner that is every other wave.
+const leastWinners = 8
+
+// winners is how many relays win a ticket in a wave, on average.
+func (n *Network) winners() uint64 {
+	if rule.EveryWaveHasTickets.HoldsIn(n.Version) {
+		return max(uint64(n.Parameters.ParallelIterations), leastWinners)
+	}
+	return uint64(n.Parameters.ParallelIterations)
 }
 
 // TicketRank returns how late an iteration is among those of its wave that tickets can win: 0 for the first, and nearly

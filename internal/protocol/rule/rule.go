@@ -19,6 +19,9 @@ const DigestsAreGathered Rule = 5
 // OffendersAreShed keeps a faulty peer out for longer than 7 s. Before, it may be repaired with a build that never says that it has started.
 const OffendersAreShed Rule = 5
 
+// EveryWaveHasTickets has at least eight relays win a ticket, on average. Before, a low parallel_iterations left waves with no proposer.
+const EveryWaveHasTickets Rule = 5
+
 // Version 5: signatures, refs and rights.
 
 // AliasesHaveNoInitials lets no pattern of accounts fit an alias by its first letters. Before, A* fitted them all.

@@ -19,14 +19,15 @@ type tallies struct {
 	byStatement map[chain.Statement]*tally
 	// touched lists the tallies that each peer has contributed to, oldest first.
 	touched map[stake.Index][]*tally
-	// latest is the newest vote that each peer sent as its own, to remind it of after a restart.
-	latest map[stake.Index]chain.Vote
+	// latest is the highest vote that each peer sent as its own, to remind it of after a restart. lower is the last that it
+	// has sent since, as when a lower iteration has replaced its tip.
+	latest, lower map[stake.Index]chain.Vote
 	// restUntil is when leaves' signatures may next be checked.
 	restUntil time.Time
 }
 
 func newTallies(s *station) *tallies {
-	return &tallies{station: s, byStatement: map[chain.Statement]*tally{}, touched: map[stake.Index][]*tally{}, latest: map[stake.Index]chain.Vote{}}
+	return &tallies{station: s, byStatement: map[chain.Statement]*tally{}, touched: map[stake.Index][]*tally{}, latest: map[stake.Index]chain.Vote{}, lower: map[stake.Index]chain.Vote{}}
 }
 
 func (s *tallies) add(t *tally) { s.all, s.byStatement[t.statement] = append(s.all, t), t }
@@ -184,9 +185,28 @@ func (s *tallies) addBallot(t *tally, from stake.Index, ballot Ballot) bool {
 }
 
 func (s *tallies) remember(from stake.Index, vote chain.Vote) {
-	if vote.Signer == from && consensus.IsRecorded(vote.Kind) && vote.Height >= s.latest[from].Height {
+	switch {
+	case vote.Signer != from || !consensus.IsRecorded(vote.Kind):
+	case vote.Height >= s.latest[from].Height:
 		s.latest[from] = vote
+		delete(s.lower, from)
+	default:
+		s.lower[from] = vote
 	}
+}
+
+// remembered returns what a returning peer's record must have, unless that is an old one.
+func (s *tallies) remembered(peer stake.Index) (votes []chain.Vote) {
+	if vote, found := s.latest[peer]; found {
+		votes = append(votes, vote)
+	}
+	if vote, found := s.lower[peer]; found {
+		votes = append(votes, vote)
+	}
+	if proposal, found := s.core.ProposalOf(peer); found {
+		votes = append(votes, proposal)
+	}
+	return votes
 }
 
 func (s *tallies) mayCheckLeaves() bool { return s.clock.Due(s.restUntil) }

@@ -5,14 +5,10 @@ import (
 	"testing"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
-	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
-// If the candidate is not validated, the same peers show it to the relay, which then knows that its record is old.
+// Bug 1521.
 func TestARelayThatIsRolledBackInAStallIsRemindedOfItsValidatedProposal(t *testing.T) {
-	if openbug.Fails(t, 1521, "a broke the once rule: propose") {
-		return
-	}
 	c := newCluster(t)
 	c.mustPlay("a stall", "await all attested 4.* within=20s\nback-up a\ndrop ratify 5.*\ndrop request 5.*\nawait a signs propose 5.*")
 	signed := c.validators[relayA].signed
@@ -21,4 +17,21 @@ func TestARelayThatIsRolledBackInAStallIsRemindedOfItsValidatedProposal(t *testi
 		t.Fatal("its peer doesn't remember the proposal")
 	}
 	c.mustPlay("it returns", "roll-back a\ntransfer\nstart a\nrun 30s")
+}
+
+// A copy of the disk that was taken between the two has the higher vote, so only the lower shows it to be old.
+func TestAVoteThatFollowsAHigherOneIsRememberedToo(t *testing.T) {
+	c := newCluster(t)
+	c.mustPlay("a start", "await all attested 2.* within=20s")
+	tallies := c.validators[relayB].router.relay.tallies
+	var votes []chain.Vote
+	for _, height := range []uint64{21, 20} {
+		votes = append(votes, c.Vote(chain.Statement{Kind: chain.Ratify, Height: height, Block: chain.Hash{1}}, relayA))
+		tallies.remember(relayA, votes[len(votes)-1])
+	}
+	for _, vote := range votes {
+		if !slices.Contains(tallies.remembered(relayA), vote) {
+			t.Errorf("it has forgotten the vote at height %d", vote.Height)
+		}
+	}
 }
