@@ -70,3 +70,44 @@ func TestWhatHasWaitedInAQueueIsSignedAsOfItsOwnTime(t *testing.T) {
 		}
 	})
 }
+
+// Bug 1851.
+func TestAReleaseInABacklogIsNotSignedWithALaterRowsTime(t *testing.T) {
+	c, now := offlineClient(), time.UnixMilli(1_800_000_000_000)
+	c.ctx, c.network = t.Context(), c.table.network
+	c.simulation = &Simulation{Now: func() time.Time { return now }, After: func(time.Duration, func()) {}}
+	given := map[string]int64{}
+	for i, kind := range []instruction.Kind{instruction.Cancel, instruction.Release, instruction.Cancel, instruction.Release, instruction.Cancel} {
+		in := &instruction.Instruction{Kind: kind, By: 1, Ref: fmt.Sprint(i), Target: "T"}
+		must.Succeed(t, c.Submit(t.Context(), in, func(*receipt.Ending, error) {}, SignWith(payer)))
+		given[in.Ref], now = now.UnixMilli(), now.Add(5*time.Second)
+	}
+	sealed, _ := c.seal(c.overtaking.unsealed[0].items)
+	for i, it := range sealed {
+		if in := it.instruction(); in.Ref != fmt.Sprint(i) || in.Kind == instruction.Release && in.SignedAt() != given[in.Ref] {
+			t.Errorf("row %d is %s, signed %d ms late", i, in.Ref, in.SignedAt()-given[in.Ref])
+		}
+	}
+	if len(sealed) != len(given) {
+		t.Errorf("%d are sealed", len(sealed))
+	}
+}
+
+// Bug 1850. With no block since, what has waited in a queue is withheld.
+func TestAnOldHoldIsWithheldOnlyBehindItsOwnTrade(t *testing.T) {
+	c, now := offlineClient(), time.UnixMilli(1_800_000_000_000)
+	c.ctx, c.network = t.Context(), c.table.network
+	c.simulation = &Simulation{Now: func() time.Time { return now }, After: func(time.Duration, func()) {}}
+	for _, in := range []instruction.Instruction{
+		{Kind: instruction.Release, By: 1, Ref: "R", Target: "T"}, {Kind: instruction.Hold, By: 1, Ref: "H", Target: "T"}, {Kind: instruction.Hold, By: 1, Ref: "G", Target: "U"},
+	} {
+		must.Succeed(t, c.SubmitAsOf(t.Context(), &in, now.Add(-time.Hour), func(*receipt.Receipt, error) {}, SignWith(payer)))
+	}
+	withheld := ""
+	for _, each := range c.withheld {
+		withheld += each.draft.Ref
+	}
+	if withheld != "RH" {
+		t.Errorf("it withholds %q", withheld)
+	}
+}

@@ -53,7 +53,7 @@ func (c *Client) SubmitForFirst(ctx context.Context, in *instruction.Instruction
 }
 
 // SubmitAsOf is like SubmitForFirst, for what was decided earlier and has waited in a queue. Its signatures give the time of that
-// decision, by which the ledger judges a release: one from before a link failed doesn't lift that link's hold.
+// decision, by which the ledger judges a release: it lifts no hold of a later time. So give a queue's holds their times too.
 func (c *Client) SubmitAsOf(ctx context.Context, in *instruction.Instruction, decided time.Time, done func(*receipt.Receipt, error), options ...SubmitOption) error {
 	return c.SubmitForFirst(ctx, in, done, append([]SubmitOption{func(o *submitOptions) { o.asOf = decided.UnixMilli() }}, options...)...)
 }

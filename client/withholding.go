@@ -23,10 +23,24 @@ type withheldItem struct {
 
 // sendOrWithhold sends an item, or keeps it for reviewWithheld. signedAt is the latest time that can't be taken off it.
 func (c *Client) sendOrWithhold(it *item, via route, signedAt, deadline int64) {
-	if until := access.Moment(it.submittedAt).HoldUntil(signedAt, deadline, c.table.network.Parameters.ClockTolerance.Duration()); c.hasPassed(until) {
+	if it.isHold && it.class.asOf != 0 { // To date a hold earlier does no harm, and to send it later may.
+		signedAt = it.submittedAt
+	}
+	until := access.Moment(it.submittedAt).HoldUntil(signedAt, deadline, c.table.network.Parameters.ClockTolerance.Duration())
+	if len(c.withheld) == 0 {
+		c.withheldSubjects = nil
+	}
+	before, follows := c.withheldSubjects[it.subject]
+	if !follows && c.hasPassed(until) {
 		c.gather(it, via)
-	} else {
-		c.withheld = append(c.withheld, withheldItem{it, until, via})
+		return
+	}
+	until = max(until, before)
+	if c.withheld = append(c.withheld, withheldItem{it, until, via}); it.class.asOf != 0 {
+		if c.withheldSubjects == nil {
+			c.withheldSubjects = map[uint64]int64{}
+		}
+		c.withheldSubjects[it.subject] = until
 	}
 }
 

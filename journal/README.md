@@ -1183,6 +1183,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1795](bugs/bug-1795-a-repaired-validator-stayed-shed.md) | a repaired validator stayed shed, and the chain then stalled for good with 70% | mended |
 | [1796](bugs/bug-1796-a-flood-in-a-stall-makes-huge-blocks.md) | one member's backlog from a stall makes huge blocks | **open** |
 | [1797](bugs/bug-1797-many-relays-find-a-hung-proxy-late.md) | many relays find a hung proxy late | **open** |
+| [1850](bugs/bug-1850-a-release-on-its-way-lifted-a-later-hold.md) | a release that was on its way lifted a later hold | mended |
+| [1851](bugs/bug-1851-a-waiting-release-was-signed-late.md) | a release that waited for a node was signed late | mended |
 
 | What no design can mend | |
 |---|---|

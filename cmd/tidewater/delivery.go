@@ -48,8 +48,11 @@ var errUndecided = errors.New("no proof")
 // send submits an instruction with the keys at hand, and prints its receipt. It makes up a ref if there is none.
 func (d *delivery) send(command *cobra.Command, in instruction.Instruction, signers ...instruction.Signer) error {
 	return d.run(command, func(ctx context.Context, c *client.Client) error {
-		again, err := "run the same command again", c.Ready(ctx)
-		makesUpRef := in.Ref == ""
+		var err error
+		if in.Kind != instruction.Release { // That is signed at once, so that it lifts no hold that comes while no node is in reach.
+			err = c.Ready(ctx)
+		}
+		again, makesUpRef := "run the same command again", in.Ref == ""
 		if err == nil && makesUpRef {
 			in.Ref, err = c.NewRef(ctx)
 			in.Ref = signers[0].OwnRef(in.Ref)

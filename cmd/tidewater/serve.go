@@ -155,7 +155,7 @@ func (s *deskService) submit(x *service.Exchange) error {
 	if err := bulk.CheckRefs(lines); err != nil && !s.exactRefs {
 		return service.Invalid(fmt.Errorf("nothing was sent this time, since refs could come again in another spelling, as 42 for 0042:\n%w\n%s", err, adviceOnServedRefs))
 	}
-	f := fileSubmission{desk: s.desk, signer: s.signers[0], agentURL: s.agentURL, ownRefs: s.ownRefs, options: bulk.Options{Life: s.life, Progress: func(int) {}}}
+	f := fileSubmission{desk: s.desk, signer: s.signers[0], agentURL: s.agentURL, ownRefs: s.ownRefs, options: bulk.Options{Life: s.life, GivenAt: time.Now(), Progress: func(int) {}}}
 	if err := f.askAgent(ctx, lines); errors.Is(err, errNoHashes) {
 		return service.Invalid(fmt.Errorf("nothing was sent: %w", err))
 	} else if err != nil {

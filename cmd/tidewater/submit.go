@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -133,6 +134,7 @@ func (f *fileSubmission) submit(command *cobra.Command, path string) (err error)
 	if err != nil {
 		return err
 	}
+	f.options.GivenAt = time.Now()
 	sums := totalsOf(lines)
 	if f.dryRun || !f.json { // JSON is one object, which is printed at the end.
 		if err := sums.print(command.OutOrStdout(), f.json); err != nil || f.dryRun {

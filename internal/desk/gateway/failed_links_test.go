@@ -54,3 +54,24 @@ func TestNoEarlierCancellationLetsAReleaseLiftALaterLinksHold(t *testing.T) {
 		}
 	}
 }
+
+// Bug 1850.
+func TestAReleaseInTheInboxLiftsTheHoldBeforeItButNoLaterOne(t *testing.T) {
+	for _, isHeldLater := range []bool{false, true} {
+		o := inMemory(t)
+		o.offer(o.purchase("P", 500))
+		o.sendAndSettle("a", o.sale("SALE", onHold...))
+		o.turnAway = errDown
+		o.send("b", o.request(hold, "SALE"))
+		o.send("c", o.release("SALE"))
+		o.run(2)
+		if o.now = o.now.Add(time.Minute); isHeldLater {
+			o.offer(instruction.Instruction{Kind: instruction.Hold, Ref: "H", By: 1, Target: "SALE"})
+		}
+		o.run(2)
+		o.turnAway = nil
+		if o.settle(); (o.outcomeOf("SALE") == instruction.Settled) == isHeldLater {
+			t.Errorf("held later: %t\n%s", isHeldLater, o.summary())
+		}
+	}
+}

@@ -191,7 +191,7 @@ func (n *network) SubmitAsOf(_ context.Context, in *instruction.Instruction, dec
 		return errNoArchive
 	}
 	in.Checked, in.Signatures = client.MadeUpAt(in.Ref), []instruction.Signature{{Member: in.Sender(), KeyVersion: n.keyVersion}}
-	if in.Kind == instruction.Release { // The client dates each signature, which is after the blocks that it has seen.
+	if in.Kind == instruction.Release || in.Kind == instruction.Hold { // The client dates each signature, which is after the blocks that it has seen.
 		in.Signatures[0].SignedAt = decided.UnixMilli() + 1
 	}
 	if terms := string(in.AppendTerms(nil)); !slices.Contains(n.terms[in.Ref], terms) {

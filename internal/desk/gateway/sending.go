@@ -158,7 +158,7 @@ func (g *Gateway) send(ctx context.Context, due []*entry) {
 	}
 }
 
-// releaseGrain lets releases that came together share a signature. No word of a failed link can come back so soon.
+// releaseGrain lets holds and releases that came together share a signature. No word of a failed link can come back so soon.
 const releaseGrain = 100 * time.Millisecond
 
 func (g *Gateway) submit(ctx context.Context, e *entry, s *sending) {
@@ -173,7 +173,7 @@ func (g *Gateway) submit(ctx context.Context, e *entry, s *sending) {
 		s.answer.Store(&answer{r, err})
 	}
 	var err error
-	if in.Kind == instruction.Release && e.Came != 0 { // It must not lift the hold of a link that has failed since.
+	if (in.Kind == instruction.Release || in.Kind == instruction.Hold) && e.Came != 0 { // A release lifts only the holds that came before it.
 		err = g.Network.SubmitAsOf(ctx, &in, time.UnixMilli(e.Came).Truncate(releaseGrain), done, client.SignWith(g.Signer))
 	} else {
 		err = g.Network.SubmitForFirst(ctx, &in, done, client.SignWith(g.Signer))

@@ -131,7 +131,7 @@ type entry struct {
 	Message []byte `json:",omitzero"`
 	Request int    `json:",omitzero"`
 	Body    []byte `json:",omitzero"`
-	// Came is when a request reached the inbox, in Unix milliseconds. A release is signed as of then. It is 0 in the journal of an older build.
+	// Came is when a request reached the inbox, in Unix milliseconds. A hold or a release is signed as of then. It is 0 in the journal of an older build.
 	Came int64 `json:",omitzero"`
 	// Ref is its ref in the ledger, if that is not its name: for a renewed request, or a corrected trade from format 1.
 	Ref string `json:",omitzero"`

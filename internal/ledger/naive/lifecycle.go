@@ -26,7 +26,9 @@ type lifecycle struct {
 	admitted []uint64
 	opened   []instruction.Account
 	revokers map[uint64]bool
-	holidays []instruction.Date
+	// revokedAt is when each member last revoked a key.
+	revokedAt map[uint64]int64
+	holidays  []instruction.Date
 	// cutOffs has those that the operators have set, by their first date. inForce is the latest that has come, if any.
 	cutOffs map[instruction.Date]genesis.CutOffChange
 	inForce genesis.CutOffChange
@@ -51,6 +53,7 @@ func newLifecycle(file *genesis.File, accounts []instruction.Account) lifecycle 
 
 func (l lifecycle) clone(now int64) lifecycle {
 	l.now, l.trades, l.admitted, l.opened = now, slices.Clone(l.trades), slices.Clip(l.admitted), slices.Clip(l.opened)
+	l.revokedAt = copyOf(l.revokedAt)
 	l.cycles, l.revokers, l.settled = l.cycles.clone(), map[uint64]bool{}, copyOf(l.settled)
 	l.lifted, l.claimedOn = map[obstacle]int{}, copyOf(l.claimedOn)
 	maps.DeleteFunc(l.settled, func(_ sending, since int64) bool { return l.lastRegular-since > 10_000 })
@@ -180,7 +183,7 @@ func (n *Ledger) tradeOf(in instruction.Instruction, own links) (t, other *trade
 	t.day = n.file.Calendar().DateAt(max(t.due, n.now))
 	if other != nil {
 		t.progress.Held, t.inSpareRoom, t.marks = t.progress.Held|other.progress.Held, other.inSpareRoom, other.marks
-		t.releasedWithinLimits = other.releasedWithinLimits
+		t.releasedWithinLimits, t.heldAt = other.releasedWithinLimits, other.heldAt
 		t.with, t.after = slices.Concat(t.with, other.with), slices.Concat(t.after, other.after)
 	}
 	return t, other

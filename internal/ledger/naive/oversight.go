@@ -88,7 +88,7 @@ func (n *Ledger) handleDefault(in instruction.Instruction) instruction.Outcome {
 	case rule.CloseOutIsAReview.HoldsIn(n.protocol):
 		n.closeOut(defaulter)
 	default:
-		n.revokers[defaulter] = true
+		n.noteRevocation(defaulter)
 		for _, t := range n.trades {
 			t.revoked, t.isClosedOut = t.revoked|t.sidesOf(defaulter), t.isClosedOut || t.sidesOf(defaulter) != 0
 		}

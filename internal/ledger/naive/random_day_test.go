@@ -160,6 +160,13 @@ func (d *day) add(in instruction.Instruction, operators ...uint64) {
 	for _, member := range slices.Concat([]uint64{in.Sender()}, in.Cosigners(), operators) {
 		in.Signatures = append(in.Signatures, instruction.Signature{Member: member})
 	}
+	// Some have been on their way for seconds. But a repo's dated hold goes by the block that told of its opening, which a backlog moves.
+	isItsRepo := func(target instruction.Instruction) bool {
+		return target.Ref == in.Target && target.Schedule.Repo.Due != 0
+	}
+	if (in.Kind == instruction.Hold && !slices.ContainsFunc(d.entered, isItsRepo) || in.Kind == instruction.Release) && d.refs%4 > 0 {
+		in.Signatures[0].SignedAt = d.next.Time - int64(d.refs%5*1500)
+	}
 	must.Do(in.Validate())
 	d.next.Bodies = append(d.next.Bodies, ledgertest.SignedTogether(in.AppendBody(nil), d.next.Time))
 	if in.Kind == instruction.Coupon {

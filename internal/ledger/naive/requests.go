@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/rule"
 )
 
 // request is CANCEL, HOLD, RELEASE and MODIFY.
@@ -48,12 +49,26 @@ func (n *Ledger) request(in instruction.Instruction) instruction.Outcome {
 	if in.Kind == instruction.Modify {
 		return n.modify(t, in, sides)
 	}
-	if in.Kind == instruction.Release && t.unlinkedAt != 0 && in.SignedAt() <= t.unlinkedAt {
-		return instruction.Cancelled
-	}
+	marks, signedAt := t.marks, in.SignedAt()
 	if refusal := t.remember(in, sides); refusal != 0 {
 		return refusal
 	}
+	if signedAt <= instruction.SentLater {
+		signedAt = n.now
+	}
+	isOvertaken, heldAt := t.unlinkedAt != 0 && in.SignedAt() <= t.unlinkedAt, t.heldAt
+	for i, side := range []instruction.Sides{instruction.FromSide, instruction.ToSide} {
+		if sides&side != 0 && in.Kind == instruction.Release {
+			isOvertaken, heldAt[i] = isOvertaken || in.SignedAt() > instruction.SentLater && signedAt < heldAt[i], 0
+		} else if sides&side != 0 && rule.NoReleaseLiftsALaterHold.HoldsIn(n.protocol) {
+			heldAt[i] = max(heldAt[i], signedAt)
+		}
+	}
+	if in.Kind == instruction.Release && isOvertaken {
+		t.marks = marks
+		return instruction.Cancelled
+	}
+	t.heldAt = heldAt
 	held := t.progress.Held &^ sides
 	if in.Kind == instruction.Hold {
 		held |= sides
@@ -161,7 +176,7 @@ func (n *Ledger) answerRequest(t *trade, ending instruction.Outcome) {
 // disown stops the payouts and trades that have a signature which a member has revoked.
 func (n *Ledger) disown(member uint64, isSigned func(instruction.Instruction) bool) {
 	n.endPayouts(instruction.Cancelled, func(p *payout) bool { return isSigned(p.Instruction) })
-	n.revokers[member] = true
+	n.noteRevocation(member)
 	for _, t := range n.trades {
 		isOldClaim := t.isClaim() && t.raisedBy == nil
 		if isOldClaim && n.protocol < 3 {
@@ -170,6 +185,12 @@ func (n *Ledger) disown(member uint64, isSigned func(instruction.Instruction) bo
 		if isOldClaim && n.protocol >= 3 || slices.ContainsFunc(slices.Concat(t.sides, t.raisedBy), isSigned) || t.request != nil && isSigned(*t.request) {
 			t.revoked |= t.sidesOf(member)
 		}
+	}
+}
+
+func (n *Ledger) noteRevocation(member uint64) {
+	if n.revokers[member] = true; rule.NoReleaseLiftsALaterHold.HoldsIn(n.protocol) {
+		n.revokedAt[member] = n.now
 	}
 }
 
@@ -207,6 +228,13 @@ func (n *Ledger) catchUp(t *trade) bool {
 		if t.revoked&t.progress.Cancelling != 0 {
 			n.addLeaf(*t.request, instruction.Cancelled)
 			t.request, t.progress.Cancelling = nil, 0
+		}
+		for member, at := range n.revokedAt {
+			for i, side := range []instruction.Sides{instruction.FromSide, instruction.ToSide} {
+				if t.revoked&t.sidesOf(member)&side != 0 {
+					t.heldAt[i] = max(t.heldAt[i], at)
+				}
+			}
 		}
 		t.progress.Held, t.revoked, t.revokedAtUpgrade = t.progress.Held|t.revoked, 0, 0
 		if !t.isLocked() {

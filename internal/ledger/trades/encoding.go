@@ -12,14 +12,17 @@ import (
 // A checkpoint has the register's cursors, a row for each trade, and none of the indexes. It has
 // nothing of a trade that can be read from the instructions' bodies.
 
-// revokesAgain is a flag beside a trade's number.
-const revokesAgain = 1 << numberBits
+// These are flags beside a trade's number.
+const revokesAgain, hasRevokedAt = 1 << numberBits, 2 << numberBits
 
 // Encode writes all of the register but its trades.
 func Encode(e codec.Encoder, r *Register) {
 	e.Numbers(r.numbered, uint64(r.revocationTurn), uint64(len(r.shares)))
 	for _, s := range r.shares {
-		e.Numbers(uint64(s.revocations), s.revoking|revokesAgain*codec.PackFlags(s.revokesAgain), uint64(s.misses), uint64(s.places))
+		e.Numbers(uint64(s.revocations), s.revoking|revokesAgain*codec.PackFlags(s.revokesAgain, s.revokedAt != 0), uint64(s.misses), uint64(s.places))
+		if s.revokedAt != 0 {
+			e.Numbers(uint64(s.revokedAt))
+		}
 	}
 	e.Number(r.revokedKeys.Len())
 	for key, number := range r.revokedKeys.All() {
@@ -137,7 +140,10 @@ func (d *registerDecoder) register() *Register {
 	r.shares = make([]share, d.Count(len(d.books)))
 	for i := range r.shares {
 		r.shares[i] = share{revocations: uint32(d.Number()), revoking: d.Number(), misses: int(d.Number()), places: int(d.Number())}
-		r.shares[i].revoking, r.shares[i].revokesAgain = r.shares[i].revoking%revokesAgain, r.shares[i].revoking >= revokesAgain
+		if r.shares[i].revoking&hasRevokedAt != 0 {
+			r.shares[i].revokedAt = int64(d.Number())
+		}
+		r.shares[i].revoking, r.shares[i].revokesAgain = r.shares[i].revoking%revokesAgain, r.shares[i].revoking&revokesAgain != 0
 	}
 	for range d.Count(codec.Unlimited) {
 		r.revokedKeys.Put([2]uint64{d.Number(), d.Number()}, uint32(d.Number()))

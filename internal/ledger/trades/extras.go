@@ -21,6 +21,8 @@ type extras struct {
 	openedIn int64
 	// unlinkedAt is the time as of which a failed link has put it on hold, or zero once no side is held.
 	unlinkedAt int64
+	// heldAt is, for the From and the To side, the time of the last Hold or revocation that holds it, or zero.
+	heldAt [2]int64
 	// claims are the latest market claims that it has raised. Some may have ended. See exemptFromUnreached too.
 	claims []instruction.RefKey
 	// claimed is how much of its quantity, at par, all its claims have come to. It stops at one more than there is.
@@ -59,6 +61,7 @@ func (t *trade) joinExtras(other *extras) {
 	own := t.ownExtras()
 	own.marks, own.noClaims = own.marks+other.marks, own.noClaims && other.noClaims
 	own.releasedWithinLimits |= other.releasedWithinLimits
+	own.heldAt = [2]int64{max(own.heldAt[0], other.heldAt[0]), max(own.heldAt[1], other.heldAt[1])}
 	if own.lock != nil {
 		t.buyer = own.lock.vault
 	}
@@ -88,7 +91,7 @@ func encodeExtras(e codec.Encoder, t *trade) {
 	x := t.extra()
 	hasClaims := x.claimed > 0 || len(x.claims) > 0
 	e.Numbers(codec.PackFlags(x.lot != state.Lot{}, len(x.links) > 0, t.closing, t.followed, t.partial, t.sellersCash|t.buyersCash != 0, hasClaims, x.inherited.sides != 0, x.openedIn != 0,
-		x.releasedWithinLimits != 0, len(x.signers) > 0, x.unlinkedAt != 0))
+		x.releasedWithinLimits != 0, len(x.signers) > 0, x.unlinkedAt != 0, x.heldAt != [2]int64{}))
 	e.Numbers(uint64(t.wishes.priorities[0]) | uint64(t.wishes.priorities[1])<<2 | uint64(t.wishes.parts)<<4 | uint64(x.holidays)<<6)
 	if t.awaitsTurn() {
 		e.Numbers(codec.PackFlags(x.turn.taken[0], x.turn.taken[1], x.turn.matches, x.turn.isAside))
@@ -118,6 +121,9 @@ func encodeExtras(e codec.Encoder, t *trade) {
 	if x.unlinkedAt != 0 {
 		e.Numbers(uint64(x.unlinkedAt))
 	}
+	if x.heldAt != [2]int64{} {
+		e.Numbers(uint64(x.heldAt[0]), uint64(x.heldAt[1]))
+	}
 	if x.releasedWithinLimits != 0 {
 		e.Numbers(uint64(x.releasedWithinLimits))
 	}
@@ -141,7 +147,7 @@ func decodeExtras(d *codec.Decoder, t *trade, last *instruction.Instruction) {
 	flags, asked := d.Number(), d.Number()
 	is := func(place int) bool { return flags>>place&1 != 0 }
 	hasLot, hasLinks, closing, sharesCash, hasClaims, inherits := is(0), is(1), is(2), is(5), is(6), is(7)
-	hasOpenedIn, wasReleased, hasSigners, wasUnlinked := is(8), is(9), is(10), is(11)
+	hasOpenedIn, wasReleased, hasSigners, wasUnlinked, wasHeld := is(8), is(9), is(10), is(11), is(12)
 	t.followed, t.partial = is(3), is(4)
 	t.wishes = wishes{[2]instruction.Priority{instruction.Priority(asked & 3), instruction.Priority(asked >> 2 & 3)}, instruction.Sides(asked >> 4 & 3)}
 	if holidays := asked >> 6; holidays > state.MaxAddedHolidays {
@@ -185,6 +191,9 @@ func decodeExtras(d *codec.Decoder, t *trade, last *instruction.Instruction) {
 	}
 	if wasUnlinked {
 		t.ownExtras().unlinkedAt = int64(d.Number())
+	}
+	if wasHeld {
+		t.ownExtras().heldAt = [2]int64{int64(d.Number()), int64(d.Number())}
 	}
 	if wasReleased {
 		t.ownExtras().releasedWithinLimits = instruction.Sides(d.Number())

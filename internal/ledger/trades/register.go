@@ -74,6 +74,8 @@ type share struct {
 	revoking    uint64
 	// revokesAgain says that it came too late for those before, so the pass must then begin again.
 	revokesAgain bool
+	// revokedAt is the time of the last revocation, or zero before protocol version 5.
+	revokedAt int64
 }
 
 func NewRegister() *Register { return &Register{byRef: newRefIndex(0)} }

@@ -41,13 +41,12 @@ func (x *Run) setHeld(p *state.Prepared) instruction.Outcome {
 	if sides == 0 {
 		return instruction.NotOpen
 	}
-	unlinkedAt := old.extra().unlinkedAt
-	if p.Kind == instruction.Release && unlinkedAt != 0 && p.SignedAt() <= unlinkedAt {
-		return instruction.Cancelled // Its signer meant the trade to settle with its partner.
-	}
 	marked, answer := old.extra().marks.after(&p.Instruction, sides)
 	if answer != instruction.Settled {
 		return answer
+	}
+	if p.Kind == instruction.Release && old.isHeldSince(p, sides) {
+		return instruction.Cancelled
 	}
 	t := new(*old)
 	t.setMarks(marked)
@@ -55,16 +54,14 @@ func (x *Run) setHeld(p *state.Prepared) instruction.Outcome {
 	if p.Kind == instruction.Hold {
 		t.held |= sides
 	}
-	if t.held == 0 && unlinkedAt != 0 {
-		t.ownExtras().unlinkedAt = 0
-	}
+	x.noteRequest(t, p, sides)
 	released, signer := old.held&^t.held, p.Signatures[0]
 	hasLimits := x.rest.HasLimits(signer.Member, signer.KeyVersion)
 	t.noteRelease(released, hasLimits && x.Protocol >= 3)
 	if wasInherited := t.disinherit(sides); t.held != old.held {
 		outcome, progress := x.advanceOnRequest(t)
 		x.report(old, t, outcome, progress)
-	} else if marked != old.extra().marks || wasInherited {
+	} else if marked != old.extra().marks || wasInherited || t.extra().heldAt != old.extra().heldAt {
 		x.replace(old, t)
 	}
 	if hasLimits { // No limit has counted what the claims' payer owes.
@@ -160,6 +157,9 @@ func (x *Run) disown(old *trade, revoked instruction.Sides) {
 	t := x.withoutRequestOf(old, revoked)
 	t.leaveQueue()
 	t.disinherit(revoked)
+	for _, member := range t.members {
+		x.noteHeld(t, revoked&t.sidesOf(member), x.register.shareOf(member).revokedAt)
+	}
 	t.held, t.step = t.held|revoked, instruction.OnHold
 	x.report(old, t, instruction.OnHold, t.progress())
 }

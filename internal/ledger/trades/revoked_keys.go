@@ -22,7 +22,9 @@ func (x *Run) DisownAllOf(id uint64) { x.DisownSignedWith(id, allKeys) }
 func (x *Run) DisownSignedWith(id, version uint64) {
 	member, _ := x.Members.Index(id)
 	share := x.register.ownShare(member)
-	share.revocations++
+	if share.revocations++; rule.NoReleaseLiftsALaterHold.HoldsIn(x.Protocol) {
+		share.revokedAt = x.Now
+	}
 	if share.revoking > 1 && rule.RevocationsFinishTheirPass.HoldsIn(x.Protocol) {
 		share.revokesAgain = true
 	} else {

@@ -41,8 +41,8 @@ const HeldLocksMayEnd Rule = 5
 // releases could have a run begin again for ever.
 const OnlyAHoldOvertakes Rule = 5
 
-// NoReleaseLiftsALaterHold cancels a waiting release once a revocation, a failed link or a hold without room has overtaken it. Before,
-// it lifted their hold when its turn or its approval came.
+// NoReleaseLiftsALaterHold cancels a release that a hold, a revocation or a failed link has overtaken. Before, it lifted their
+// hold when it arrived, or when its turn or its approval came.
 const NoReleaseLiftsALaterHold Rule = 5
 
 // RevocationsFinishTheirPass lets the pass through a member's trades go on when it revokes another key, and then go round once more.
