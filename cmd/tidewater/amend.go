@@ -91,6 +91,10 @@ func (p *proposal) propose(command *cobra.Command, request governance.Request) e
 	}
 	if proposed.IsMade {
 		command.PrintErrf("This makes nothing new: the amendment was accepted before, with the serial %d.\n", proposed.Serial)
+	} else if p.draft != "" {
+		if err := p.checkListDrops(command, proposed.Amendment); err != nil {
+			return fmt.Errorf("no draft was written: %w", err)
+		}
 	}
 	return p.signAndDeliver(command, proposed, signers)
 }
@@ -124,6 +128,10 @@ func (p *proposal) sign(proposed *governance.Proposal, signers []instruction.Sig
 func (p *proposal) signAndDeliver(command *cobra.Command, proposed *governance.Proposal, signers []instruction.Signer) error {
 	if terms, setsStakes := proposed.Terms.(*epoch.SetStakes); setsStakes && !proposed.IsMade {
 		p.warnOfTable(command, proposed.Judge, terms)
+	} else if terms, setsRelays := proposed.Terms.(*epoch.SetRelays); setsRelays && !proposed.IsMade {
+		listed := *proposed.Judge
+		listed.ApprovedRelays = terms.Approved
+		p.warnOfTable(command, &listed, new(epoch.SetStakes))
 	}
 	switch draft, err := p.sign(proposed, signers); {
 	case err != nil:
@@ -170,6 +178,9 @@ func (p *proposal) warnOfTable(command *cobra.Command, now *epoch.Epoch, terms *
 
 // sendAmendment submits the draft of an amendment of the operators', and prints its receipt. keys are those at hand.
 func (d *delivery) sendAmendment(command *cobra.Command, draft *drafts.Draft, keys []instruction.Signer) error {
+	if err := d.checkListDrops(command, draft.Amendment()); err != nil {
+		return fmt.Errorf("no amendment was sent: %w", err)
+	}
 	sender := slices.DeleteFunc(slices.Clone(keys), func(key instruction.Signer) bool { return key.Member != draft.Sender() })
 	return d.run(command, func(ctx context.Context, c *client.Client) error {
 		r, err := c.Instruct(ctx, &draft.Instruction, sender...)
@@ -196,16 +207,9 @@ func (d *delivery) sendAmendment(command *cobra.Command, draft *drafts.Draft, ke
 // askWhoSigns has a draft of an amendment judged by the operators whom the ledger will ask for. The handovers don't show
 // a list of operators that waits. If no node answers, the draft stays as it is.
 func (d *desk) askWhoSigns(command *cobra.Command, draft *drafts.Draft) {
-	const patience = 5 * time.Second
-	_ = d.run(command, func(ctx context.Context, c *client.Client) error {
-		ctx, cancel := context.WithTimeout(ctx, patience)
-		defer cancel()
-		now, err := governance.Glance(ctx, c)
-		if err == nil {
-			draft.Epoch = now.JudgeOf(draft.Amendment())
-		}
-		return err
-	})
+	if now := d.glance(command); now != nil {
+		draft.Epoch = now.JudgeOf(draft.Amendment())
+	}
 }
 
 // loadHistory returns the epochs that the file of handovers proves.

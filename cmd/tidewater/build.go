@@ -46,8 +46,22 @@ func buildsCommand(help cobra.Command, read func(request *governance.Builds, arg
 	help.RunE = func(command *cobra.Command, arguments []string) error {
 		if err := read(&request, arguments); err != nil {
 			return err
-		} else if p.draft != "" && command.Flags().Changed("after") && request.Terms.IsUrgent {
-			return p.draftOffline(command, &request.Terms)
+		}
+		for _, name := range request.Keep {
+			if err := epoch.CheckBuildName(name); err != nil {
+				return fmt.Errorf("--keep: %w", err)
+			}
+		}
+		if p.draft != "" && command.Flags().Changed("after") && request.Terms.IsUrgent {
+			history, err := p.loadHistory()
+			if err != nil {
+				return err
+			}
+			terms, err := request.TermsAfter(history.Latest())
+			if err != nil {
+				return err
+			}
+			return p.draftOffline(command, terms)
 		}
 		founders, _ := config.ReadAddresses(p.addressesPath()) // Without it, only the addresses that the chain has are known.
 		request.Address = func(table *epoch.Epoch, validator stake.Index) string {
@@ -61,6 +75,7 @@ func buildsCommand(help cobra.Command, read func(request *governance.Builds, arg
 	}
 	p.addFlags(&help)
 	help.Flags().BoolVar(&request.Terms.IsUrgent, "urgent", false, "skip the checks, and tell those who sign so; with --after, a draft then needs no network")
+	help.Flags().StringArrayVar(&request.Keep, "keep", nil, "if no builds are listed yet, a `BUILD` that relays run and that must stay approved, for when they can't be asked; repeatable")
 	return &help
 }
 

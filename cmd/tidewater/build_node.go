@@ -131,7 +131,7 @@ It asks the node, at its address for administration.`,
 		if err != nil {
 			return err
 		}
-		status, answer, err := askOfBuild(command.Context(), home, build)
+		status, answer, err := askNodeAt(command.Context(), home, "/build?name="+url.QueryEscape(build))
 		switch {
 		case err != nil:
 			return fmt.Errorf("can't tell whether the build %s may be installed, since the node doesn't answer: start it as it is, or look for the build in `tidewater governance` (%w)", build, err)
@@ -145,15 +145,19 @@ It asks the node, at its address for administration.`,
 	})
 }
 
-// askOfBuild asks whichever of a validator and its ledger node runs on this machine.
-func askOfBuild(ctx context.Context, home config.Home, build string) (status int, answer string, err error) {
+// askNodeAt asks a home's ledger node, which knows more, or else the node itself.
+func askNodeAt(ctx context.Context, home config.Home, path string) (status int, answer string, err error) {
 	ctx, stop := context.WithTimeout(ctx, 30*time.Second)
 	defer stop()
-	for _, address := range []string{home.Listen.Admin, home.Ledger.Admin} {
+	addresses := []string{home.Ledger.Admin, home.Listen.Admin}
+	if home.IsObserver() {
+		addresses = addresses[1:]
+	}
+	for _, address := range addresses {
 		if address == "" {
 			continue
 		}
-		request, fault := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+address+"/build?name="+url.QueryEscape(build), nil)
+		request, fault := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+address+path, nil)
 		if fault != nil {
 			return 0, "", fault
 		}
@@ -172,7 +176,10 @@ func newHandApprovalCommand() *cobra.Command {
 		Use:   "admit DRAFT --home DIRECTORY",
 		Short: "Hand a relay the operators' approval of this build, in a stall",
 		Long: `In a stall no amendment can take effect. So run this with the mended build on each relay, or its ledger node's machine, and then
-install that build. The draft is one of "tidewater build approve --urgent" that enough operators have signed. Submit it once the chain moves.`,
+install that build. The draft is one of "tidewater build approve --urgent" that enough operators have signed.
+
+Submit it as soon as the chain moves. Unless it is accepted, the approval ends a day after it was drafted, and the relay then vouches for
+nothing. So it does if the draft is voided or retracted, or too few of its operators are still in good standing.`,
 		Example: "  sudo -u tidewater ./tidewater build admit fix.draft --home /var/lib/tidewater",
 		Args:    cobra.ExactArgs(1),
 	}, func(command *cobra.Command, directory, build string, paths []string) error {
@@ -193,12 +200,28 @@ install that build. The draft is one of "tidewater build approve --urgent" that 
 		if err != nil && home.Ledger.IsRemote() {
 			err = fmt.Errorf("%w. If the operators have changed, copy the validator's data/handovers/ here first", err)
 		}
+		if err == nil {
+			err = checkStillCounts(command, home, draft.Amendment())
+		}
 		if err != nil {
 			return fmt.Errorf("%s: %w", paths[0], err)
 		} else if err := (builds.Files{FS: disk.OS{}, Home: &home}).KeepApproval(draft.Amendment()); err != nil {
 			return err
 		}
-		command.Printf("The build %s counts as approved here, from its next start.\n", build)
+		command.Printf("The build %s counts as approved here, from its next start. The draft must be submitted by %s.\n", build, formatTime(draft.Amendment().Lapse().UnixMilli()))
 		return nil
 	})
+}
+
+// checkStillCounts asks the ledger node. If that can't say, as when the fault has ended it, the mended build will judge as it starts.
+func checkStillCounts(command *cobra.Command, home config.Home, amendment *epoch.Amendment) error {
+	switch status, answer, _ := askNodeAt(command.Context(), home, fmt.Sprintf("/approval?amendment=%x", amendment.Append(nil))); {
+	case time.Now().After(amendment.Lapse()):
+		return errors.New("its approvals expired a day after it was drafted")
+	case status == http.StatusConflict:
+		return fmt.Errorf("it no longer counts: %s", printable(answer))
+	case status != http.StatusOK:
+		command.PrintErrln("warning: no ledger node has said whether the approval is void. The node finds that out when it starts.")
+	}
+	return nil
 }

@@ -41,6 +41,8 @@ type desk struct {
 	// dispatchKey and sendLater are only for commands that send.
 	dispatchKey string
 	sendLater   bool
+	// dropsAmendments is only for commands that can take an operator's key out of the table.
+	dropsAmendments bool
 	// confirming are restarts that count as confirmed, beside those that are saved.
 	confirming []genesis.Hash
 }

@@ -86,6 +86,11 @@ func printGovernance(output io.Writer, s governance.Summary) error {
 	default:
 		fmt.Fprintf(table, "change\t%d is proposed: %.1f%% of stake is ready, and it needs %s\n", change.Number, *change.ReadyPercent, change.Needs)
 	}
+	if change := s.Change; change != nil && change.AwaitsNewRelays {
+		fmt.Fprintf(table, "new relays\t%v: it waits until they have the ledger, and reach the other ledger nodes\n", change.NewRelays)
+	} else if change != nil && len(change.NewRelays) > 0 {
+		fmt.Fprintf(table, "new relays\t%v: it soon starts even if they lack the ledger\n", change.NewRelays)
+	}
 	for _, amendment := range s.Amendments {
 		for _, line := range amendment.Does {
 			fmt.Fprintf(table, "%s\tserial %d: %s\n", amendment.Stage, amendment.Serial, printable(line))

@@ -124,10 +124,17 @@ func TestAMemberThatReplacesItsKeyWhileItIsAppointedIsLeftWithNoDeadKey(t *testi
 	old := must.Get(readSigners([]string{filepath.Join(dir, "members/2.key")}))[0]
 	succeed("keygen member --plain --member 2 --version 1 --out new.key")
 	succeed(fmt.Sprintf("set-operators --ref G-11 --key members/1.key --threshold 1 2=%x", old.Secret.Public()))
-	succeed("replace-key --keep-waiting --key members/2.key --new-key new.key --ref K")
+	succeed("replace-key --keep-waiting --drop-amendments --key members/2.key --new-key new.key --ref K")
 	operator := "members/1.key"
 	if strings.Contains(strings.Join(strings.Fields(succeed("governance --wait --json")), ""), `"operators":["2"]`) {
 		operator = "new.key"
 	}
 	succeed("set-stake --ref G-12 0=101 --key " + operator)
+}
+
+func TestGovernanceNamesTheNewRelaysThatAChangeAwaits(t *testing.T) {
+	_, expect := openDesk(t)
+	key := expect("keygen validator --plain --out west.key", "", "")
+	expect("add-validator --ref G --name west --stake 1000 --peer 127.0.0.1:1 --key 0.key --key 1.key --public-key "+key, "outcome settled", "")
+	expect("governance", "new relays [2]: it waits until they have the ledger", "")
 }

@@ -75,6 +75,9 @@ func newRecoveryCommand(kind instruction.Kind, help cobra.Command) *cobra.Comman
 	command.Flags().Uint64Var(&in.Version, "version", 0, "the new key's `VERSION`: one more than that of the key that was lost")
 	cli.Require(command, "version")
 	requirePublicKey(command, &in, "the member's new public `KEY`")
+	if kind == instruction.RestoreKey {
+		s.addDropFlag(command)
+	}
 	return command
 }
 

@@ -30,7 +30,7 @@ func newReplaceKeyCommand() *cobra.Command {
 		Short: "Replace your key with a new one",
 		Long: `Replace your key with one that keygen made for the next version. Getting a lost key back takes the
 operators and a long delay, so this takes the new secret, to be sure that you hold it; back it up first.
-Say what is to become of the trades, payouts and amendments that wait on the old key's signature. If it
+Say what is to become of the trades and payouts that wait on the old key's signature. If it
 may have been stolen, give --cancel-waiting, since some may be the thief's. Otherwise give --keep-waiting.
 
 Once it has settled the old key can neither sign nor read, not even to repeat this command. If you
@@ -39,7 +39,9 @@ were interrupted, ask with the new one: tidewater status REF --key NEW.
 An operator's key is also in the table, and this goes on to replace it there. Keep the old key until
 that is in force. If you were interrupted, or did not send from here, run it again with --operator-only.
 If you have replaced the key again meanwhile, give the table's key as --key and your newest as --new-key.
-A waiting set-operators that would appoint the old key is retracted, and must be signed again.`,
+
+An amendment that waits can't go ahead if it needs the old key's approval, or would appoint the old key. This names any such
+amendment, and with --keep-waiting replaces nothing unless you give --drop-amendments.`,
 		Example: `  tidewater keygen member --member 7 --version 1 --out desk-1.key
   tidewater replace-key --key desk.key --new-key desk-1.key --ref K-1 --cancel-waiting`,
 		Args: cobra.NoArgs,
@@ -51,6 +53,7 @@ A waiting set-operators that would appoint the old key is retracted, and must be
 	command.Flags().BoolVar(&r.operatorOnly, "operator-only", false, "the member's key has been replaced already")
 	cli.Require(command, "new-key")
 	r.addFlags(command)
+	r.addDropFlag(command)
 	command.MarkFlagsMutuallyExclusive("operator-only", "draft", "sign-only") // An operator's new key is always sent at once.
 	return command
 }
@@ -70,7 +73,14 @@ func (r *replacement) replace(command *cobra.Command) error {
 	}
 	in := instruction.Instruction{Kind: instruction.ReplaceKey, Key: instruction.Key(publicKeyOf(next))}
 	if r.cancelWaiting {
-		in.Kind = instruction.RevokeKey
+		in.Kind, r.dropsAmendments = instruction.RevokeKey, true
+	}
+	if !r.operatorOnly && r.draft == "" && !r.signOnly {
+		if now := r.glance(command); now != nil {
+			if err := r.checkDropped(command, now, now.DroppedByNewKey(old.Member, publicKeyOf(old))); err != nil {
+				return fmt.Errorf("nothing was sent: %w", err)
+			}
+		}
 	}
 	if !r.operatorOnly {
 		err := r.run(command, in)
@@ -90,7 +100,7 @@ func (r *replacement) replace(command *cobra.Command) error {
 				return fmt.Errorf("the key may not have been replaced, so keep the old key, and run this again without --operator-only: the new one can't read: %w", err)
 			}
 		}
-		if err := replaceInTable(ctx, command, c, old, next, started); err != nil {
+		if err := r.replaceInTable(ctx, command, c, old, next, started); err != nil {
 			return fmt.Errorf("unless the member is sure that it is no operator and is not being made one, keep the old key, and run this again with --operator-only: %w", err)
 		}
 		return nil
@@ -98,10 +108,11 @@ func (r *replacement) replace(command *cobra.Command) error {
 }
 
 // replaceInTable sees to it that a member which has replaced its key is no operator, or one with the new key in force.
-func replaceInTable(ctx context.Context, command *cobra.Command, c *client.Client, old, next instruction.Signer, started time.Time) error {
+func (r *replacement) replaceInTable(ctx context.Context, command *cobra.Command, c *client.Client, old, next instruction.Signer, started time.Time) error {
 	// A node that is behind may not know that the member has been appointed. The replacement's own block will do, and may be
 	// the last that an observer gets with the old key's permit.
-	if _, err := governance.ReadSince(ctx, c, started); err != nil {
+	now, err := governance.ReadSince(ctx, c, started)
+	if err != nil {
 		return err
 	}
 	operator, err := awaitSettledKey(ctx, c, old)
@@ -110,6 +121,11 @@ func replaceInTable(ctx context.Context, command *cobra.Command, c *client.Clien
 		return err
 	case operator.Key != publicKeyOf(old):
 		return fmt.Errorf("the table has another key for operator %d, %x: give that one's file as --key", old.Member, operator.Key[:])
+	}
+	if r.operatorOnly || !r.dropsAmendments { // One may have got in since the first look.
+		if err := r.checkDropped(command, now, now.DroppedByNewKey(old.Member, publicKeyOf(old))); err != nil {
+			return err
+		}
 	}
 	amendment := &epoch.Amendment{Terms: &epoch.ReplaceOperatorKey{Member: old.Member, Key: publicKeyOf(next)}}
 	amendment.Serial = max(uint64(time.Now().UnixMilli()), operator.Serial+1) // The last may be ahead of this clock.

@@ -130,6 +130,7 @@ func newSetOperatorsCommand() *cobra.Command {
 	command.Flags().Uint32Var(&terms.Threshold, "threshold", 0, "how many of them must sign together")
 	cli.Require(command, "threshold")
 	p.addFlags(command)
+	p.addDropFlag(command)
 	return command
 }
 

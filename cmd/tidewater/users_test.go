@@ -10,7 +10,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/cli/clitest"
 	"github.com/tidewater-clearing/tidewater/internal/testkit"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
-	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/softhsm"
 )
 
@@ -188,9 +187,6 @@ func TestALinkBindsOnlyToWhatItsSenderAndApproverCanHaveRead(t *testing.T) {
 }
 
 func TestARoutineChangeOfKeyKeepsWhatAwaitsTheCounterpartysApproval(t *testing.T) {
-	if openbug.Fails(t, 1508, "not permitted") {
-		return
-	}
 	_, expect := openDesk(t)
 	expect("user add --key 1.key --ref U --name anna --role instruct --public-key "+expect("keygen user --plain --member 1 --out anna.key", "", ""), "settled", "")
 	expect("fund --key 2.key --ref F --to 2/0 --currency USD --amount 1000", "settled", "")
@@ -199,4 +195,23 @@ func TestARoutineChangeOfKeyKeepsWhatAwaitsTheCounterpartysApproval(t *testing.T
 	expect("replace-key --keep-waiting --key 2.key --new-key new.key --ref K", "settled", "")
 	expect("approve T --key 1.key", "", "")
 	expect("status T --key 1.key --wait", "outcome settled", "")
+}
+
+func TestANewKeyIsNoSecondRootForWhatTheOldOneSigned(t *testing.T) {
+	_, expect := openDesk(t)
+	expect("user add --key 2.key --ref U --name anna --role root --public-key "+expect("keygen user --plain --member 2 --out anna.key", "", ""), "settled", "")
+	expect("user policy --key 2.key --ref P --roots 2", "settled", "")
+	for _, ref := range []string{"T", "W"} {
+		expect("transfer --key 2.key --no-wait --from 2/0 --to 1/0"+bonds+"1 --ref "+ref, "awaiting approval", "")
+	}
+	expect("keygen member --plain --member 2 --version 1 --out new.key", "", "")
+	expect("replace-key --keep-waiting --key 2.key --new-key new.key --ref K --draft K.draft", "", "")
+	expect("cosign K.draft --submit --no-wait", "awaiting approval", "")
+	expect("approve K --key anna.key", "settled", "")
+	if _, err := runLine(t.Context(), "approve T --key new.key"); err == nil {
+		t.Error("one holder has been both roots")
+	}
+	expect("cancel --key new.key --ref C --target W", "settled", "")
+	expect("approve T --key anna.key", "settled", "")
+	expect("status T --key new.key --wait", "outcome settled", "")
 }

@@ -123,7 +123,7 @@ func (m *Membership) Barred() (barred epoch.BarredOperators) {
 	members := m.present()
 	for _, operator := range slices.Concat(m.amendments.Epoch.Operators, m.amendments.Base().Operators) {
 		member := m.members.Find(operator.Member)
-		if _, isListed := barred.Find(operator); isListed || members.IsPresentKey(operator.Member, operator.Key) && !member.Suspended {
+		if _, isListed := barred.Find(operator); isListed || amendments.CheckStanding(members, operator) == nil {
 			continue
 		}
 		entry := epoch.BarredOperator{Member: operator.Member, Listed: operator.Key, AsOf: m.amendments.Serials().Table}
@@ -136,4 +136,9 @@ func (m *Membership) Barred() (barred epoch.BarredOperators) {
 		barred = append(barred, entry)
 	}
 	return barred
+}
+
+// CheckAdmitted is amendments.Pending.CheckAdmitted, as of this block.
+func (m *Membership) CheckAdmitted(signers *epoch.Epoch, amendment *epoch.Amendment) (isAccepted bool, fault error) {
+	return m.amendments.CheckAdmitted(m.present(), signers, amendment, m.time)
 }

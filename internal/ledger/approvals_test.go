@@ -12,7 +12,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
-	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 const rogue = 3
@@ -266,21 +265,18 @@ func TestApprovalsAgreeWithTheNaiveLedger(t *testing.T) {
 	}
 }
 
-func TestARoutineChangeOfAnOperatorsKeyKeepsAnUpgradeThatWaits(t *testing.T) {
-	if openbug.Fails(t, 1508, "the upgrade is gone") {
-		return
-	}
-	c := newCouncil(t, 4)
-	c.expect(instruction.Settled, c.upgrade())
-	c.changeKey(instruction.ReplaceKey, 0)
-	c.expect(instruction.Settled, c.operatorKey(0, 1, 1))
-	c.now += amendments.FullTurnIntervals * int64(genesis.DefaultParameters().BlockInterval)
-	c.idle(amendments.FullTurn)
-	if waiting := c.Membership().Governance().Waiting; len(waiting) != 2 {
-		t.Fatalf("before the new key is in the table, %d amendments wait", len(waiting))
-	}
-	c.complete()
-	if len(c.Membership().Governance().Waiting) == 0 && c.Membership().Succession().Epoch.Version == genesis.NewestVersion {
-		t.Error("the upgrade is gone")
+func TestTheLargestStakesGetNewKeysFirst(t *testing.T) {
+	const validators = 2 * amendments.MaxOwnAmendments
+	for version, isFirst := range map[genesis.Version]bool{genesis.Version4: false, genesis.NewestVersion: true} {
+		c := newCouncilIn(t, validators, version)
+		c.expect(instruction.Settled, c.setStake(validators-1, 2*c.Membership().Succession().Epoch.Validators[0].Stake))
+		c.complete()
+		for validator := range validators { // The first gets a change of its own, and the rest wait behind that.
+			c.expect(instruction.Settled, c.rotate(validator))
+		}
+		c.complete()
+		if hasNewKeys(c.Membership().Succession().Next.Validators[validators-1]) != isFirst {
+			t.Errorf("in version %d the largest, which asked last, is in the next change: %v", version, !isFirst)
+		}
 	}
 }

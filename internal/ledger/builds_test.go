@@ -2,12 +2,14 @@ package ledger
 
 import (
 	"testing"
+	"time"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/amendments"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
 
 func (c *council) nameCanary(validator stake.Index) instruction.Instruction {
@@ -36,5 +38,44 @@ func TestACanaryThatIsANewcomerGoesWithItsAmendment(t *testing.T) {
 	}
 	if canaries := c.Membership().Succession().Epoch.Canaries(); len(canaries) != 1 || canaries[0] != 1 {
 		t.Errorf("the canaries are %v", canaries)
+	}
+}
+
+func TestAnAdmittedApprovalCountsOnlyWhileTheLedgerWouldTakeIt(t *testing.T) {
+	serial := func(in instruction.Instruction) uint64 {
+		return must.Get(epoch.DecodeAmendment([]byte(in.Amendment))).Serial
+	}
+	for name, story := range map[string]struct {
+		play   func(c *council, in instruction.Instruction)
+		counts bool
+	}{
+		"unsent": {func(c *council, _ instruction.Instruction) { c.wait(23 * time.Hour) }, true},
+		"overtaken": {func(c *council, _ instruction.Instruction) {
+			c.wait(time.Second)
+			c.expect(instruction.Settled, c.setStake(0, 5))
+		}, true},
+		"accepted": {func(c *council, in instruction.Instruction) {
+			c.expect(instruction.Settled, in)
+			c.wait(25 * time.Hour)
+		}, true},
+		"in force": {func(c *council, in instruction.Instruction) {
+			c.expect(instruction.Settled, in)
+			c.complete()
+			c.wait(25 * time.Hour)
+		}, true},
+		"expired": {func(c *council, _ instruction.Instruction) { c.wait(25 * time.Hour) }, false},
+		"void":    {func(c *council, in instruction.Instruction) { c.void(0, serial(in)) }, false},
+		"revoked": {func(c *council, _ instruction.Instruction) { c.changeKey(instruction.RevokeKey, 0) }, false},
+		"retracted": {func(c *council, in instruction.Instruction) {
+			c.expect(instruction.Settled, in)
+			c.expect(instruction.Settled, retraction(serial(in)))
+		}, false},
+	} {
+		c := newCouncil(t, 4)
+		in := c.nameCanary(3)
+		story.play(c, in)
+		if _, fault := c.Membership().CheckAdmitted(c.Membership().Succession().Epoch, must.Get(epoch.DecodeAmendment([]byte(in.Amendment)))); (fault == nil) != story.counts {
+			t.Errorf("%s: %v", name, fault)
+		}
 	}
 }

@@ -125,7 +125,12 @@ func (f *front) judgeBuild(self stake.Index, response http.ResponseWriter, reque
 		http.Error(response, err.Error(), http.StatusBadRequest)
 		return
 	}
-	build, _ := f.buildFiles().Describe(name, latest) // A start would find the same.
+	build, admitted, _ := f.buildFiles().Describe(name, latest) // A start would find the same.
+	if admitted != nil && f.checkAdmitted != nil {
+		if _, fault := f.checkAdmitted(admitted); fault != nil {
+			build.Approval = 0
+		}
+	}
 	answer := "The build " + name
 	switch latest.Clears(self, build) {
 	case epoch.Barred:
@@ -136,7 +141,11 @@ func (f *front) judgeBuild(self stake.Index, response http.ResponseWriter, reque
 	case epoch.Unlisted:
 		answer += " counts as approved."
 	case epoch.Approved:
-		answer += " is approved."
+		if slices.Contains(latest.Builds.Approved, name) {
+			answer += " is approved."
+		} else {
+			answer += " is approved here, since it was admitted."
+		}
 	}
 	_, _ = io.WriteString(response, answer) // A caller that has gone needs no answer.
 }
@@ -144,11 +153,24 @@ func (f *front) judgeBuild(self stake.Index, response http.ResponseWriter, reque
 // ownBuild is what a validator's ledger node knows of its build.
 type ownBuild struct {
 	name string
-	// whole may be called once the history has the handovers, since only their operators can approve.
-	whole func() epoch.Build
-	trial *builds.Trial
-	shown atomic.Pointer[shownBuilds]
+	// filed is builds.Files.Describe. It may be called once the history has the handovers, since only their operators can approve.
+	filed func() (epoch.Build, *epoch.Amendment)
+	// last and isRetracted are what reviewAdmitted has found.
+	last        atomic.Pointer[judgedBuild]
+	isRetracted bool
+	trial       *builds.Trial
+	shown       atomic.Pointer[shownBuilds]
 }
+
+func (b *ownBuild) judged() judgedBuild {
+	if last := b.last.Load(); last != nil {
+		return *last
+	}
+	build, _ := b.filed()
+	return judgedBuild{Build: build}
+}
+
+func (b *ownBuild) whole() epoch.Build { return b.judged().Build }
 
 type shownBuilds struct {
 	at     time.Time
@@ -161,12 +183,12 @@ func (l *ledgerNode) identifyBuild() error {
 		return err
 	}
 	l.build.name, l.build.trial = name, l.buildFiles().OpenTrial(name)
-	l.build.whole = sync.OnceValue(func() epoch.Build {
-		build, err := l.buildFiles().Describe(name, l.history.Latest())
+	l.build.filed = sync.OnceValues(func() (epoch.Build, *epoch.Amendment) {
+		build, admitted, err := l.buildFiles().Describe(name, l.history.Latest())
 		if err != nil {
 			l.log.Warn("a file about this node's builds can't be used", "error", err)
 		}
-		return build
+		return build, admitted
 	})
 	return nil
 }
@@ -176,6 +198,8 @@ func (l *ledgerNode) report(report link.Report) {
 	l.link.Send(report)
 	if progress, is := report.(link.Progress); is && progress.Fresh {
 		l.link.Send(link.Build{Build: l.build.whole()})
+	} else if is && l.node != nil {
+		l.reviewAdmitted()
 	}
 }
 

@@ -56,6 +56,8 @@ type front struct {
 	index      func() stake.Index
 	firstBuild *firstBuild
 	clearances *clearances
+	// checkAdmitted is nil but in a ledger node.
+	checkAdmitted func(*epoch.Amendment) (isAccepted bool, fault error)
 
 	status  func() api.Status
 	api     *api.Server
@@ -247,6 +249,9 @@ func (f *front) serveAdmin(ctx context.Context) error {
 	routes := f.monitoring()
 	if f.index != nil {
 		routes.HandleFunc("GET /build", func(response http.ResponseWriter, request *http.Request) { f.judgeBuild(f.index(), response, request) })
+	}
+	if f.checkAdmitted != nil {
+		routes.HandleFunc("GET /approval", f.judgeApproval)
 	}
 	routes.HandleFunc("/debug/pprof/", pprof.Index)
 	routes.HandleFunc("/debug/pprof/profile", pprof.Profile)

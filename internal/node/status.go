@@ -50,7 +50,7 @@ func (l *ledgerProcess) describe() api.Status {
 	if !status.Relay {
 		return described
 	}
-	return l.clearances.qualify(described, l.build.whole(), l.index(), status.Roster.Epochs)
+	return l.clearances.qualify(l.build.judged().qualify(described), l.build.whole(), l.index(), status.Roster.Epochs)
 }
 
 func (f *front) describeProposal(proposed *epoch.Epoch, final, ready uint64) *v1.Proposal {

@@ -20,12 +20,12 @@ The first two keep the waits short, and the third keeps the chain from stalling.
 | The same 135 set to 0 | 7 s | 3.8 s |
 | 800 validators, 216 new keys, with the version requested and 30% dropped before the last | The first of 15 changes, which include the version's, after 29 s. The 13th after 101 s, and the last after 131 s | 3.8 s |
 
-**A design,** not built. It changes no signing rule.
+**A design,** of which only the first step is built, as the rule `LargestStakesGetKeysFirst`. It changes no signing rule.
 
-1. **The largest stakes go first.** It is a rule of the ledger alone, and the cheapest step. In one draw of 464 from 2,000 validators, old keys would hold 9.8% of stake after one change, and 3.9% after four, if all were accepted already. It also ends [the wait behind 600 small faulty validators](../known-attacks.md). But the smallest could then be kept waiting while larger ones have tries left.
+1. **The largest stakes go first.** It is a rule of the ledger alone, and the cheapest step. In one draw of 464 from 2,000 validators, old keys would hold 9.8% of stake after one change, and 3.9% after four, if all were accepted already. It also ends [the wait behind 600 small faulty validators](../known-attacks.md). But the smallest could then be kept waiting while larger ones have tries left. Once a change has had its turn in vain, keys go in order of arrival again, or a large one that is never ready would block the rest.
 2. **A change holds 512, and a validator checks it in slices,** one after each seal. No block waits for Ready, so the burst stays as it is. Slices of 16 would take 56 s. For 30 s a slice needs about 40 keys, and so a batched check of the pairings, which we guess would halve the work. A turn, and the wait for stragglers, must grow with the change. Size must end a draft too: today `ErrFull` would drop the amendment. A relay with a ledger from a checkpoint checks in slices like a leaf.
 3. **Desks check the proofs of possession while the change is only proposed,** or 443 would hold their receipts up for a second. They can't skip them, since a key without a proof could forge the handover's seal. Both clients need that: at 40 ms a key, a TypeScript desk would get no receipt for 17 s. This is why a larger change was not built in a hurry. A cheaper way may be to check only the keys that have signed that seal, since a sound seal vouches for the rest.
 4. **A block takes more petitions,** with their signatures checked before it is executed. An operator's are not rationed even now.
 5. **The breached run again before they ask,** or the wait for stragglers uses up the 30 s by itself.
 
-**Test.** `TestABreachedFifthHasNewKeysWithinThirtySeconds` is expected to fail: 64 of 443 are in force by then. It plays the ledger alone, and so shows the first two bounds.
+**Test.** `TestTheLargestStakesGetNewKeysFirst`. `TestABreachedFifthHasNewKeysWithinThirtySeconds` is expected to fail: 64 of 443 are in force by then. It plays the ledger alone, and so shows the first two bounds.

@@ -12,6 +12,6 @@
 
 **Cost.** A list that drops a relay waits for its successors, so the dropped one reads on until then, or until the operators retract it.
 
-**What is left.** If a conviction waited too, [one faulty new relay could block it](../limit-slow-new-relays.md). We tried nothing new for that. `set-relays` also lacks the warnings that `set-stake` gives of the new table.
+**What is left.** If a conviction waited too, [one faulty new relay could block it](../limit-slow-new-relays.md). So it is the one exception that `Change.AwaitsNewRelays` names among the kinds that make relays, and a new kind waits by default. `governance` names a change's new relays, and says whether it waits for them, but not which of them are ready.
 
-**Test.** `TestAListOfRelaysWaitsUntilItsNewRelaysHaveTheLedger`. `TestTransfersAreOnTimeAfterAConvictionThoughANewRelayLacksTheLedger` is expected to fail.
+**Test.** `TestAListOfRelaysWaitsUntilItsNewRelaysHaveTheLedger`, `TestGovernanceNamesTheNewRelaysThatAChangeAwaits`. `TestTransfersAreOnTimeAfterAConvictionThoughANewRelayLacksTheLedger` is expected to fail.

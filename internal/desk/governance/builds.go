@@ -44,6 +44,8 @@ type Replay struct {
 type Builds struct {
 	Terms  epoch.SetBuilds
 	Replay *Replay
+	// Keep names builds for the first list, beside those that relays say they run.
+	Keep []string
 	// Address says where a validator serves desks.
 	Address func(*epoch.Epoch, stake.Index) string
 	// Warn is told what the checks could not see.
@@ -102,11 +104,11 @@ func (b *Builds) termsIn(now *State) (epoch.Terms, error) {
 	if len(b.running) == 0 && !b.Terms.IsUrgent {
 		return nil, errors.New("no relay has said which build it runs: give --addresses, with the addresses at which the relays serve desks")
 	}
-	terms, next := b.Terms, *now.Base()
-	if !next.Builds.AreListed() { // The first list ends what first builds count for, so it must have them.
-		terms.Approve = append(b.firstBuilds(), terms.Approve...)
+	next := *now.Base()
+	terms, err := b.TermsAfter(&next)
+	if err != nil {
+		return nil, err
 	}
-	var err error
 	if next.Builds, err = terms.After(&next); err != nil {
 		return nil, err
 	} else if fitting := next.Canaries(); terms.TrialSeconds > 0 && len(fitting) < len(terms.Canaries) {
@@ -118,23 +120,35 @@ func (b *Builds) termsIn(now *State) (epoch.Terms, error) {
 			b.silent, strings.Join(next.Builds.Approved, " or ")))
 	}
 	if terms.IsUrgent {
-		return &terms, nil
+		return terms, nil
 	}
 	err = b.checkNoneIsBarred(&next)
 	for _, name := range b.Terms.Approve {
 		err = cmp.Or(err, b.checkTrial(name, now), b.checkReplay(name, now.Epoch))
 	}
-	return &terms, err
+	return terms, err
 }
 
-func (b *Builds) firstBuilds() (names []string) {
+// TermsAfter returns what is asked for, as an amendment of an epoch. The first list ends what relays' first builds count for, so it
+// must have them. If no relay has said which they are, and Keep doesn't, it fails.
+func (b *Builds) TermsAfter(base *epoch.Epoch) (*epoch.SetBuilds, error) {
+	terms, first := b.Terms, slices.Clone(b.Keep)
+	if base.Builds.AreListed() {
+		return &terms, nil
+	}
 	for _, said := range b.running {
-		if said.Clearance == v1.Clearance_CLEARANCE_UNLISTED && !slices.Contains(b.Terms.Approve, said.Own) {
-			names = append(names, said.Own)
+		if said.Clearance == v1.Clearance_CLEARANCE_UNLISTED {
+			first = append(first, said.Own)
 		}
 	}
-	slices.Sort(names)
-	return slices.Compact(names)
+	if len(first) == 0 && (len(b.running) == 0 || len(b.silent) > 0) {
+		return nil, errors.New("this would be the first list of builds, and would bar the build that the relays have had so far: " +
+			"name that with --keep, as `tidewater status` or its `tidewater version` prints it")
+	}
+	slices.Sort(first)
+	first = slices.DeleteFunc(slices.Compact(first), func(name string) bool { return slices.Contains(terms.Approve, name) })
+	terms.Approve = append(first, terms.Approve...)
+	return &terms, nil
 }
 
 func (b *Builds) checkNoneIsBarred(next *epoch.Epoch) error {

@@ -56,6 +56,10 @@ type Progress struct {
 	// nil if that node had no count.
 	ReadyPercent *float64 `json:"ready_percent"`
 	Needs        string   `json:"needs"`
+	// NewRelays are the validators that the change makes relays, while it has yet to start. If AwaitsNewRelays, it doesn't start until
+	// they have the ledger.
+	NewRelays       []stake.Index `json:"new_relays,omitempty"`
+	AwaitsNewRelays bool          `json:"awaits_new_relays,omitempty"`
 }
 
 // Pending is an amendment that is not yet in force.
@@ -131,7 +135,11 @@ func (s *State) progress(ctx context.Context, c *client.Client) *Progress {
 	} else if s.Next.Upgrade {
 		progress.Needs = fmt.Sprintf("%d%%, and height %d", chain.UpgradePercent, s.Next.EarliestHeight)
 	}
-	network, _ := c.Network(ctx) // If this fails, the rest is still worth showing.
+	if !s.Started {
+		progress.NewRelays, _ = s.history.NewRelays(s.Epoch, s.Next) // If this fails, the rest is still worth showing.
+		progress.AwaitsNewRelays = len(progress.NewRelays) > 0 && s.Change.AwaitsNewRelays(s.Epoch.Version)
+	}
+	network, _ := c.Network(ctx) // Likewise.
 	if counted := network.GetProposal(); counted.GetEpoch() == s.Change.Number && counted.StakeTotal > 0 {
 		progress.ReadyPercent = new(100 * float64(counted.StakeReady) / float64(counted.StakeTotal))
 	}

@@ -254,28 +254,27 @@ func (c *check) screenOperators() error {
 	case slices.ContainsFunc(earlier, c.amendments.awaitsRestoration(c.members, c.now)):
 		return fmt.Errorf("%w: a list of operators waits for restore-key, so send that first, or retract the list", errNoRoom)
 	}
-	var named []epoch.Operator
 	judge := c.amendments.Base().JudgeOf(c.amendment, earlier)
 	for _, approval := range c.amendment.Approvals {
 		operator, _ := judge.Operator(approval.Member)
-		named = append(named, epoch.Operator{Member: approval.Member, Key: operator.Key})
+		if err := c.amendments.checkApproval(c.members, epoch.Operator{Member: approval.Member, Key: operator.Key}, c.amendment.Serial, c.now); err != nil {
+			return err
+		}
 	}
 	terms, appoints := c.amendment.Terms.(*epoch.SetOperators)
-	if appoints {
-		named = append(named, slices.DeleteFunc(slices.Clone(terms.Operators), c.keepsSeat)...)
+	// One without approvals expires too, and so uses none of its sender's tries.
+	if err := c.amendments.checkLapse(c.amendment.Serial, c.now); err != nil || !appoints {
+		return err
 	}
-	for _, operator := range named {
-		if !c.members.IsPresentKey(operator.Member, operator.Key) || c.members.IsSuspended(operator.Member) {
-			return fmt.Errorf("member %d is not an operator in good standing with that key", operator.Member)
-		}
-		if c.members.IsNamedSupervisor(operator.Member) {
-			return fmt.Errorf("member %d is a supervisor, and can't be an operator", operator.Member)
+	for _, operator := range slices.DeleteFunc(slices.Clone(terms.Operators), c.keepsSeat) {
+		if err := CheckStanding(c.members, operator); err != nil {
+			return err
 		}
 	}
-	if appoints && c.amendments.Epoch.GuardsAmendments() && Approvers(c.members, terms.Operators, c.now) < min(len(terms.Operators), int(terms.Threshold)) {
+	if c.amendments.Epoch.GuardsAmendments() && Approvers(c.members, terms.Operators, c.now) < min(len(terms.Operators), int(terms.Threshold)) {
 		return errors.New("the list must reach its threshold without operators who are suspended, or whose key is replaced, revoked or to be restored")
 	}
-	return c.checkApprovalsStand()
+	return nil
 }
 
 // keepsSeat reports whether a list leaves a sitting operator its key, or gives it that of a notice that has run out.

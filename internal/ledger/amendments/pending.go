@@ -1,12 +1,15 @@
 package amendments
 
 import (
+	"cmp"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/rule"
 )
 
 // Amendments that have been accepted are pending until the ledger makes changes of them, one change at a time. The
@@ -294,6 +297,10 @@ func (a *Pending) inTrack(wanted track) []*epoch.Amendment {
 // same checks here.
 func (a *Pending) draft(scheme chain.Scheme, candidates []*epoch.Amendment) *epoch.Draft {
 	draft := a.Epoch.Draft(scheme, a.number+1)
+	// Once a change has had its turn in vain they go in order of arrival again, or a large one that is never ready would block the rest.
+	if a.track == ownTrack && !a.singly && rule.LargestStakesGetKeysFirst.HoldsIn(a.Epoch.Version) {
+		slices.SortStableFunc(candidates, func(x, y *epoch.Amendment) int { return cmp.Compare(a.urgency(y), a.urgency(x)) })
+	}
 	// Evidence goes first, while the keys that signed it are still the culprit's.
 	evidence := slices.DeleteFunc(slices.Clone(candidates), func(amendment *epoch.Amendment) bool { return !isEvidence(amendment) })
 	for _, amendment := range append(evidence, slices.DeleteFunc(candidates, isEvidence)...) {
@@ -312,4 +319,12 @@ func (a *Pending) draft(scheme chain.Scheme, candidates []*epoch.Amendment) *epo
 		}
 	}
 	return draft
+}
+
+// urgency is the stake that an old key could vote with. An operator's key goes before any validator's.
+func (a *Pending) urgency(amendment *epoch.Amendment) uint64 {
+	if keys, rotates := amendment.Terms.(*epoch.RotateKeys); rotates && int(keys.Validator) < len(a.Epoch.Validators) {
+		return a.Epoch.Validators[keys.Validator].Stake
+	}
+	return math.MaxUint64
 }

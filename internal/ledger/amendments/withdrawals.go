@@ -1,9 +1,6 @@
 package amendments
 
 import (
-	"errors"
-	"fmt"
-
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 )
@@ -32,17 +29,3 @@ func (b *Block) ForgetWithdrawals(member uint64) {
 
 // lapseOf returns the first time at which the approvals of a serial no longer count.
 func lapseOf(serial uint64) int64 { return int64(serial) + epoch.ApprovalLife.Milliseconds() + 1 }
-
-// checkApprovalsStand refuses an amendment of the operators' that has expired, or has an approval that was withdrawn.
-func (c *check) checkApprovalsStand() error {
-	lapse := lapseOf(c.amendment.Serial)
-	if c.amendments.Epoch.GuardsAmendments() && lapse <= c.now {
-		return errors.New("its approvals expired a day after it was drafted")
-	}
-	for _, approval := range c.amendment.Approvals {
-		if lapse <= c.amendments.withdrawn[approval.Member] {
-			return fmt.Errorf("operator %d has voided this draft, or a later one", approval.Member)
-		}
-	}
-	return nil
-}

@@ -11,6 +11,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/rule"
 )
 
 const day = 24 * 60 * 60 * 1000
@@ -379,7 +380,7 @@ func (a *PendingAmendments) propose(now int64, isHeldBack func(*epoch.Amendment)
 	for tried := 0; tried < 3 && a.Next == nil; tried++ {
 		a.track = (a.track + 1) % 3
 		draft, evidence := a.Epoch.Draft(a.Scheme, a.number+1), only(a.inTrack(a.track), convicts)
-		for _, amendment := range append(evidence, without(a.inTrack(a.track), evidence)...) {
+		for _, amendment := range append(evidence, a.largestFirst(without(a.inTrack(a.track), evidence))...) {
 			if a.singly && a.track == own && draft.Len() > 0 || isHeldBack(amendment) {
 				break
 			}
@@ -391,4 +392,19 @@ func (a *PendingAmendments) propose(now int64, isHeldBack func(*epoch.Amendment)
 			a.change, a.Next, a.number, a.age, a.proposedAt = change.Amendments, next, change.Number, 0, now
 		}
 	}
+}
+
+func (a *PendingAmendments) largestFirst(amendments []*epoch.Amendment) []*epoch.Amendment {
+	if a.singly || !rule.LargestStakesGetKeysFirst.HoldsIn(a.Epoch.Version) {
+		return amendments
+	}
+	rotations := only(amendments, func(amendment *epoch.Amendment) bool {
+		_, is := amendment.Terms.(*epoch.RotateKeys)
+		return is
+	})
+	stakeOf := func(amendment *epoch.Amendment) uint64 {
+		return a.Epoch.Validators[amendment.Terms.(*epoch.RotateKeys).Validator].Stake
+	}
+	slices.SortStableFunc(rotations, func(x, y *epoch.Amendment) int { return cmp.Compare(stakeOf(y), stakeOf(x)) })
+	return append(without(amendments, rotations), rotations...)
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/rule"
 )
 
 // A Waiter is an instruction that has awaited approval since a height.
@@ -68,7 +69,7 @@ func (n *Ledger) approve(in instruction.Instruction) instruction.Outcome {
 		w.approvers = append(slices.Clip(w.approvers), approver)
 	}
 	if target := w.Instruction; n.hasEnough(w) {
-		if n.stopWaiting(target); n.authorised(target) && n.allHaveAccounts(target) {
+		if n.stopWaiting(target); n.authorised(n.takenOver(target)) && n.allHaveAccounts(target) {
 			n.carryOut(target, true)
 		} else {
 			n.addLeaf(target, instruction.NotPermitted)
@@ -78,9 +79,28 @@ func (n *Ledger) approve(in instruction.Instruction) instruction.Outcome {
 	return instruction.Settled
 }
 
+// holderOf returns the key that answers for what one has signed.
+func (n *Ledger) holderOf(k keyName) keyName {
+	if k.isUser() || !rule.NewKeysKeepWhatAwaitsApproval.HoldsIn(n.protocol) {
+		return k
+	}
+	return n.ownKey(k.member)
+}
+
+func (n *Ledger) takenOver(in instruction.Instruction) instruction.Instruction {
+	if slices.Contains([]instruction.Kind{instruction.AddUser, instruction.RevokeUser, instruction.SetPolicy, instruction.ReplaceKey, instruction.RevokeKey}, in.Kind) {
+		return in
+	}
+	in.Signatures = slices.Clone(in.Signatures)
+	for i, k := range signersOf(in) {
+		in.Signatures[i].KeyVersion = n.holderOf(k).version
+	}
+	return in
+}
+
 func (n *Ledger) couldApprove(approver, signer keyName, in instruction.Instruction) bool {
 	hasRole := n.roleOf(approver) == instruction.Root || n.roleOf(approver) == instruction.Approver && !n.signsAsRoot(signer)
-	return hasRole && approver.member == signer.member && approver != signer && n.hasAccounts(approver, in)
+	return hasRole && approver.member == signer.member && n.holderOf(approver) != n.holderOf(signer) && n.hasAccounts(approver, in)
 }
 
 func (n *Ledger) hasEnough(w *Waiter) bool {
@@ -97,7 +117,7 @@ func (n *Ledger) hasEnough(w *Waiter) bool {
 func (n *Ledger) mayTurnDown(cancel instruction.Instruction) bool {
 	w, k := n.waitingTarget(cancel), signersOf(cancel)[0]
 	return w != nil && slices.ContainsFunc(signersOf(w.Instruction), func(signer keyName) bool {
-		return signer == k || !n.signsAsRoot(signer) && n.couldApprove(k, signer, w.Instruction)
+		return n.holderOf(signer) == n.holderOf(k) || !n.signsAsRoot(signer) && n.couldApprove(k, signer, w.Instruction)
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/rule"
 )
 
 // A member may have sent maxWaiting instructions that await approval. Each of its keys may have sent sureWaiting even
@@ -75,7 +76,12 @@ func (x *Run) mayApprove(w *waiter, member, signer, approver uint64) bool {
 	if x.signedAsRoot(member, signer) {
 		least = instruction.Root
 	}
-	return approver != signer && x.hasAccountsOf(w, member, approver) && x.rights(member, approver).Role >= least
+	return !x.isSameKey(approver, signer) && x.hasAccountsOf(w, member, approver) && x.rights(member, approver).Role >= least
+}
+
+// isSameKey takes all versions of a member's own key for one, so that nobody approves with a new key what it signed with the old.
+func (x *Run) isSameKey(a, b uint64) bool {
+	return a == b || max(a, b) < instruction.FirstUser && rule.NewKeysKeepWhatAwaitsApproval.HoldsIn(x.Protocol)
 }
 
 func (x *Run) signedAsRoot(member, version uint64) bool {
@@ -99,12 +105,28 @@ func (x *Run) isGiven(w *waiter, c consent) bool {
 // release carries out an approved instruction, if its signers could still sign it.
 func (x *Run) release(w *waiter) {
 	hasLostAccounts := func(s instruction.Signature) bool { return !x.hasAccountsOf(w, s.Member, s.KeyVersion) }
-	if x.Members.Authorise(w.terms) != nil || x.register.Authorise(w.terms, x.Time) != nil || slices.ContainsFunc(w.terms.Signatures, hasLostAccounts) {
+	if terms := x.withPresentKeys(w.terms); x.Members.Authorise(terms) != nil || x.register.Authorise(terms, x.Time) != nil || slices.ContainsFunc(terms.Signatures, hasLostAccounts) {
 		x.end(w, instruction.NotPermitted)
 		return
 	}
 	x.register.remove(w)
 	x.rest.CarryOut(w.Body)
+}
+
+// withPresentKeys returns an instruction as if members' present keys had signed in place of their earlier ones. What a revoked key has
+// signed was cancelled then. An earlier key still has no say in who may act.
+func (x *Run) withPresentKeys(in *instruction.Instruction) *instruction.Instruction {
+	if !rule.NewKeysKeepWhatAwaitsApproval.HoldsIn(x.Protocol) || in.Kind == instruction.RevokeUser || x.changesWhoMayAct(in) {
+		return in
+	}
+	in = new(*in)
+	in.Signatures = slices.Clone(in.Signatures)
+	for i, s := range in.Signatures {
+		if s.KeyVersion < instruction.FirstUser {
+			in.Signatures[i].KeyVersion = x.ownVersion(s.Member)
+		}
+	}
+	return in
 }
 
 func (x *Run) end(w *waiter, ending instruction.Outcome) {
@@ -121,7 +143,7 @@ func (x *Run) Cancel(p *state.Prepared) bool {
 	}
 	w, version := x.targetOf(p), p.Signatures[0].KeyVersion
 	mayCancel := func(s instruction.Signature) bool {
-		return s.Member == p.By && (s.KeyVersion == version || !x.signedAsRoot(p.By, s.KeyVersion) && x.mayApprove(w, p.By, s.KeyVersion, version))
+		return s.Member == p.By && (x.isSameKey(s.KeyVersion, version) || !x.signedAsRoot(p.By, s.KeyVersion) && x.mayApprove(w, p.By, s.KeyVersion, version))
 	}
 	if w == nil || !slices.ContainsFunc(w.terms.Signatures, mayCancel) {
 		return false

@@ -3,6 +3,7 @@
 package builds
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -63,27 +64,39 @@ func (f Files) KeepApproval(amendment *epoch.Amendment) error {
 	return f.write(f.ApprovalPath(), amendment.Append(nil))
 }
 
-// Describe returns what the files say for a build. What they can't show counts against it, and the error says why.
-func (f Files) Describe(name string, latest *epoch.Epoch) (epoch.Build, error) {
-	first, err := f.First()
-	build := epoch.Build{Name: name, IsFirst: err == nil && (first == "" || first == name)}
-	var fault error
-	if build.Approval, fault = f.approvalOf(name, latest); fault != nil {
-		err = errors.Join(err, fmt.Errorf("%s: %w", f.ApprovalPath(), fault))
+// ForgetApproval undoes KeepApproval, unless the node has been handed another since.
+func (f Files) ForgetApproval(amendment *epoch.Amendment) error {
+	if kept, err := f.read(f.ApprovalPath()); err != nil || !bytes.Equal(kept, amendment.Append(nil)) {
+		return err
 	}
-	return build, err
+	return f.FS.Remove(f.ApprovalPath())
 }
 
-func (f Files) approvalOf(name string, latest *epoch.Epoch) (serial uint64, _ error) {
+// Describe returns what the files say for a build, and the amendment behind its Approval, if it has one. What they can't show counts
+// against it, and the error says why.
+func (f Files) Describe(name string, latest *epoch.Epoch) (epoch.Build, *epoch.Amendment, error) {
+	first, err := f.First()
+	build := epoch.Build{Name: name, IsFirst: err == nil && (first == "" || first == name)}
+	admitted, fault := f.approvalOf(name, latest)
+	if fault != nil {
+		return build, nil, errors.Join(err, fmt.Errorf("%s: %w", f.ApprovalPath(), fault))
+	} else if admitted != nil {
+		build.Approval = admitted.Serial
+	}
+	return build, admitted, err
+}
+
+func (f Files) approvalOf(name string, latest *epoch.Epoch) (*epoch.Amendment, error) {
 	encoded, err := f.read(f.ApprovalPath())
 	if encoded == nil {
-		return 0, err
+		return nil, err
 	}
 	amendment, err := epoch.DecodeAmendment(encoded)
 	if err != nil || amendment.Serial <= latest.Builds.Serial { // The chain has had the last word since.
-		return 0, err
+		return nil, err
 	}
-	return latest.ApprovalOf(name, amendment)
+	_, err = latest.ApprovalOf(name, amendment)
+	return amendment, err
 }
 
 func (f Files) write(path string, data []byte) error {

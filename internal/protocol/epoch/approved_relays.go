@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/rule"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
@@ -84,3 +85,20 @@ func readSetRelays(r *wire.Reader) Terms {
 
 // NeedsVersion4 reports whether an older build could not even decode the terms.
 func NeedsVersion4(terms Terms) bool { return terms.kind() >= kindSetBuilds }
+
+// AwaitsNewRelays reports whether a change that follows an epoch of some version must wait until its new relays have the ledger,
+// however long they take. Every kind of amendment makes it do so, but for those named here.
+func (c *Change) AwaitsNewRelays(version uint32) bool {
+	return slices.ContainsFunc(c.Amendments, func(amendment *Amendment) bool {
+		switch amendment.Terms.(type) {
+		case *ReplaceOperatorKey, *RotateKeys, *SetBuilds, *SetOperators: // These make no relays.
+			return false
+		case *Convict: // Nobody can retract it, so one faulty new relay could block it for good.
+			return false
+		case *SetRelays:
+			return rule.SetRelaysAwaitsNewRelays.HoldsIn(version)
+		case *SetStakes, *Upgrade:
+		}
+		return true
+	})
+}

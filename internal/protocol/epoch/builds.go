@@ -198,6 +198,9 @@ func (s *SetBuilds) describe(base *Epoch, say func(string, ...any)) {
 	for _, name := range s.Approve {
 		say("let any relay run the build %q", name)
 	}
+	if base != nil && !base.Builds.AreListed() {
+		say("unless builds have been listed by then, let only canaries run any other build")
+	}
 	for _, name := range s.Withdraw {
 		say("withdraw the approval of the build %q", name)
 	}

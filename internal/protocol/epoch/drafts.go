@@ -13,6 +13,9 @@ import (
 // ApprovalLife is how long after an amendment's serial the operators' approvals of it can be handed in.
 const ApprovalLife = 24 * time.Hour
 
+// Lapse is the last time at which the operators' approvals of an amendment can be handed in.
+func (a *Amendment) Lapse() time.Time { return time.UnixMilli(int64(a.Serial)).Add(ApprovalLife) }
+
 // GuardsAmendments reports whether the epoch has the rules of protocol version 3: an approval ends with its draft, a list
 // that needs a revoked key is retracted, and keys that are not ready hold up no others.
 func (e *Epoch) GuardsAmendments() bool { return e.Version > genesis.OldestVersion }

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
 // Network implements chain.Directory.
@@ -60,6 +61,21 @@ func (h *History) alone(epoch *Epoch) (*chain.Network, error) {
 	return h.built.get(chain.Alone(epoch.Number), epoch.ID, func() (*chain.Network, error) {
 		return h.first.Alone(epoch.membership(h.scheme))
 	})
+}
+
+// NewRelays returns the relays of an epoch that are none in the one before. The history need not have the later one.
+func (h *History) NewRelays(old, next *Epoch) ([]stake.Index, error) {
+	before, err := h.alone(old)
+	if err != nil {
+		return nil, err
+	}
+	after, err := h.alone(next)
+	if err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(slices.Sorted(slices.Values(after.Relays())), func(relay stake.Index) bool {
+		return int(relay) < len(old.Validators) && before.IsRelay(relay)
+	}), nil
 }
 
 func (h *History) jointly(old, next *Epoch) (*chain.Network, error) {

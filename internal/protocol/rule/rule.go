@@ -27,6 +27,10 @@ const EveryWaveHasTickets Rule = 5
 // AliasesHaveNoInitials lets no pattern of accounts fit an alias by its first letters. Before, A* fitted them all.
 const AliasesHaveNoInitials Rule = 5
 
+// NewKeysKeepWhatAwaitsApproval lets a member's own key answer for what an earlier version has signed, unless that was revoked.
+// Before, such an instruction was not permitted once it had its approvals.
+const NewKeysKeepWhatAwaitsApproval Rule = 5
+
 // Version 5: settlement.
 
 // CloseOutIsAReview ends a defaulter's trades at the close-out's own place in the chain, before the settlement clock goes on, and
@@ -88,6 +92,9 @@ const InterestMovesNoBonds Rule = 5
 // SetRelaysAwaitsNewRelays keeps a list of approved relays from taking effect until its new relays have the ledger. Before, it
 // waited for them only as long as for stragglers.
 const SetRelaysAwaitsNewRelays Rule = 5
+
+// LargestStakesGetKeysFirst orders the new keys that wait by their validators' stakes. Before, they went in order of arrival.
+const LargestStakesGetKeysFirst Rule = 5
 
 // LedgersNameBarredOperators has a ledger node tell its validator which operators may sign no restart. It goes by the versions
 // that their two builds support, and not by the chain's.
