@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -15,7 +16,15 @@ import (
 func (c *Client) Authorisation(ctx context.Context, signer instruction.Signer, sender uint64, ref string) (*receipt.Authorisation, error) {
 	return provenOrFresh(ctx, c, func(*receipt.Authorisation) bool { return true }, func(ctx context.Context) (*receipt.Authorisation, error) {
 		return firstAnswer(ctx, c, queryTimeout, func(ctx context.Context, n *Connection) (*receipt.Authorisation, error) {
-			return n.Authorisation(ctx, signer, sender, ref)
+			proof, err := n.Authorisation(ctx, signer, sender, ref)
+			if err != nil {
+				return nil, err
+			}
+			// If no node has that much history, the proof still shows who signed, and says that its table has retired.
+			if _, err := c.Reprove(ctx, signer, proof.Receipt); errors.Is(err, ErrForged) {
+				return nil, err
+			}
+			return proof, nil
 		})
 	})
 }

@@ -1,17 +1,18 @@
 package client
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/bubble"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 func TestAnAuthorisationIsProvenByTheTableInForce(t *testing.T) {
-	if openbug.Fails(t, 1477, "rests on a retired table") {
-		return
-	}
 	bubble.Run(t, func(t *testing.T) {
 		network := startChain(t, 2)
 		founders, amendments := nodesOf(network), moveEveryone(network)
@@ -23,6 +24,32 @@ func TestAnAuthorisationIsProvenByTheTableInForce(t *testing.T) {
 		proof := must.Get(c.Authorisation(testContext(t), payer, payer.Member, old.Instruction.Ref))
 		if err := c.checkHead(proof.Receipt.Block); err != nil {
 			t.Errorf("the authorisation rests on a retired table: %v", err)
+		}
+	})
+}
+
+func TestACounterpartysKeyIsProvenByTheTableInForce(t *testing.T) {
+	if openbug.Fails(t, 1477, "to the counterparty, it rests on a retired table") {
+		return
+	}
+	bubble.Run(t, func(t *testing.T) {
+		network := startChain(t, 2)
+		founders, amendments := nodesOf(network), moveEveryone(network)
+		network.Run(testInterval)
+		c := startClient(t, Options{Genesis: network.Genesis, Nodes: founders})
+		next := ledgertest.Signer(payer.Member, 1)
+		must.Get(c.Instruct(testContext(t), &instruction.Instruction{Kind: instruction.ReplaceKey, By: payer.Member, Ref: "K", Key: next.Public()}, payer))
+		in := network.Transfer("T", 1)
+		in.Signatures = nil
+		must.Get(c.Transfer(testContext(t), in, next))
+		network.StartChange(amendments...)
+		for c.Verifier().Epoch() == 0 {
+			must.Get(c.Instruct(testContext(t), &instruction.Instruction{Kind: instruction.Void, By: payer.Member, Ref: fmt.Sprint("V", time.Now().UnixMilli())}, next))
+		}
+		for who, caller := range map[string]instruction.Signer{"sender": next, "counterparty": ledgertest.Signer(in.To.Member, 0)} {
+			if must.Get(c.Authorisation(testContext(t), caller, payer.Member, "T")).Epoch == 0 {
+				t.Errorf("to the %s, it rests on a retired table", who)
+			}
 		}
 	})
 }

@@ -47,9 +47,6 @@ func TestTheFeedsReceiptsVerifyAfterAnUntracedRestart(t *testing.T) {
 }
 
 func TestAnAuthorisationThatIsFetchedAfterAnUntracedRestartVerifies(t *testing.T) {
-	if openbug.Fails(t, 1568, "older than the blocks that are listed") {
-		return
-	}
 	bubble.Run(t, func(t *testing.T) {
 		c, _ := afterUntracedRestart(t)
 		fetched := must.Get(c.Authorisation(testContext(t), payer, payer.Member, "old"))

@@ -108,9 +108,6 @@ func TestAFrozenAccountIsListedOnlyToItsOwnerAndASupervisor(t *testing.T) {
 }
 
 func TestARefusalTellsAStrangerNothingOfAFreeze(t *testing.T) {
-	if openbug.Fails(t, 1511, "the account is frozen") {
-		return
-	}
 	_, expect := openSupervisedDesk(t, 2000)
 	expect("open --key 3.key --ref O --account 3/EMPTY", "outcome settled", "")
 	expect("freeze --account 2/7 --ref F --key 9.key"+operators, "outcome settled", "")
@@ -120,5 +117,20 @@ func TestARefusalTellsAStrangerNothingOfAFreeze(t *testing.T) {
 	}
 	if free, frozen := refusal("0"), refusal("7"); free != frozen {
 		t.Errorf("a member that holds nothing is told %q of one account, and %q of another", free, frozen)
+	}
+}
+
+func TestARefusalTellsAStrangerNothingOfWhichAccountsAreOpen(t *testing.T) {
+	if openbug.Fails(t, 1511, "unknown account") {
+		return
+	}
+	_, expect := openDesk(t)
+	expect("open --key 3.key --ref O --account 3/EMPTY", "outcome settled", "")
+	refusal := func(account string) string {
+		_, err := runLine(t.Context(), "transfer --key 3.key --from 3/EMPTY --to 2/"+account+bonds+"1 --ref T-"+account)
+		return fmt.Sprint(err)
+	}
+	if open, absent := refusal("0"), refusal("ABSENT"); open != absent {
+		t.Errorf("a member that holds nothing is told %q of one account, and %q of another", open, absent)
 	}
 }

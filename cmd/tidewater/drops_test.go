@@ -14,7 +14,7 @@ func TestARoutineChangeOfAnOperatorsKeyKeepsAnUpgradeThatWaits(t *testing.T) {
 	dropped := "would drop what waits with serial " + serialIn(expect("upgrade --ref G --parameter uplinks=3 --height 99999"+both, "outcome settled", ""))
 	expect("keygen member --plain --member 1 --version 1 --out new.key", "", "")
 	expect("replace-key --keep-waiting --key 1.key --new-key new.key --ref K", "", dropped)
-	expect("status K --key 1.key", "unknown", "unknown")
+	expect("status K --key 1.key", "unknown", "")
 
 	list := func(threshold int, members ...int) string {
 		line := fmt.Sprint("set-operators --threshold ", threshold)

@@ -200,7 +200,7 @@ func TestARoutineChangeOfKeyKeepsWhatAwaitsTheCounterpartysApproval(t *testing.T
 func TestANewKeyIsNoSecondRootForWhatTheOldOneSigned(t *testing.T) {
 	_, expect := openDesk(t)
 	expect("user add --key 2.key --ref U --name anna --role root --public-key "+expect("keygen user --plain --member 2 --out anna.key", "", ""), "settled", "")
-	expect("user policy --key 2.key --ref P --roots 2", "settled", "")
+	expect("user policy --key 2.key --ref P --roots 2 --free-deliveries allow", "settled", "")
 	for _, ref := range []string{"T", "W"} {
 		expect("transfer --key 2.key --no-wait --from 2/0 --to 1/0"+bonds+"1 --ref "+ref, "awaiting approval", "")
 	}
@@ -211,7 +211,7 @@ func TestANewKeyIsNoSecondRootForWhatTheOldOneSigned(t *testing.T) {
 	if _, err := runLine(t.Context(), "approve T --key new.key"); err == nil {
 		t.Error("one holder has been both roots")
 	}
-	expect("cancel --key new.key --ref C --target W", "settled", "")
+	expect("cancel --key new.key --ref C --target W", "W is cancelled", "")
 	expect("approve T --key anna.key", "settled", "")
 	expect("status T --key new.key --wait", "outcome settled", "")
 }

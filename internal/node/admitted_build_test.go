@@ -10,11 +10,13 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/node/builds"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
+	"github.com/tidewater-clearing/tidewater/internal/testkit"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 )
 
 func TestAnAdmittedBuildStopsVouchingOnceItsDraftIsVoid(t *testing.T) {
+	testkit.Slow(t)
 	n := startNetwork(t, 4)
 	v := n.validators[3]
 	n.transfer("before")

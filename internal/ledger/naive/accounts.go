@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/rule"
 )
 
 func (n *Ledger) isOpen(account instruction.Account) bool {
@@ -54,6 +55,8 @@ func (n *Ledger) refuseDust(in instruction.Instruction) instruction.Outcome {
 		return instruction.NotAccepted
 	case n.positions[position{in.To, in.ISIN + in.Currency}] == 0 && len(n.Holdings(in.To.Member)) >= n.limits.Unsolicited:
 		return instruction.LimitReached
+	case n.frozen[position{account: in.To}] && rule.ReceiversFreezeComesLast.HoldsIn(n.protocol):
+		return instruction.AccountFrozen
 	}
 	return 0
 }

@@ -116,6 +116,9 @@ func (n *Ledger) freezeOn(in instruction.Instruction, cash cashAccounts) instruc
 	if in.Amount > 0 {
 		accounts = append(accounts, cash[:]...)
 	}
+	if isUnsolicited(in) && in.Kind.HasFrom() && rule.ReceiversFreezeComesLast.HoldsIn(n.protocol) {
+		accounts = []instruction.Account{in.From}
+	}
 	switch {
 	case slices.ContainsFunc(accounts, func(account instruction.Account) bool { return n.frozen[position{account: account}] }):
 		return instruction.AccountFrozen

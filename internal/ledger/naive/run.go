@@ -257,7 +257,7 @@ func (n *Ledger) mayEnterRun(u unit, started *[]position) bool {
 		for _, leg := range t.legs() {
 			switch {
 			case leg.quantity == 0:
-			case n.refuseDust(*t.terms()) == instruction.NotAccepted:
+			case n.refuseDust(*t.terms()) == instruction.NotAccepted, isUnsolicited(*t.terms()) && n.frozen[position{account: t.terms().To}]:
 				return false
 			case n.positions[leg.to] == 0 && leg.from != leg.to && !n.reserve(&reserved, leg.to, isUnsolicited(*t.terms())):
 				return leaveOut(obstacle{refusal: instruction.LimitReached, member: leg.to.account.Member})

@@ -109,7 +109,7 @@ func (n *Ledger) stakeInRequest(k keyName, request instruction.Instruction) stak
 	}
 	open := n.openInstructions()
 	i := slices.IndexFunc(open, func(in instruction.Instruction) bool { return nameOf(in) == targetOf(request) })
-	if i < 0 || open[i].Kind == instruction.Cancel {
+	if i < 0 || open[i].Kind == instruction.Cancel || !open[i].Concerns(k.member) && rule.StrangersHaveNoStake.HoldsIn(n.protocol) {
 		return stake{}
 	}
 	own := open[i]

@@ -3,6 +3,7 @@ package state
 import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/codec"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/rule"
 )
 
 // Open opens an account. If the account is open already, only its setting for unsolicited bonds can change.
@@ -104,6 +105,8 @@ func (u *Update) AdmitUnsolicited(to Place, held uint64, isBond bool) instructio
 		return instruction.NotAccepted
 	case held == 0 && !u.HasRoomForUnsolicited(to.Member, 1):
 		return instruction.LimitReached
+	case rule.ReceiversFreezeComesLast.HoldsIn(u.Protocol):
+		return u.FreezeOn(0, to.Party())
 	}
 	return Unrefused
 }

@@ -33,6 +33,12 @@ func (u *Update) FreezeOnExchange(e *Exchange) instruction.Outcome {
 			return refusal
 		}
 	}
+	if IsGift(e.Kind) && seller.Member != buyer.Member && rule.ReceiversFreezeComesLast.HoldsIn(u.Protocol) { // See AdmitUnsolicited.
+		if e.Kind == instruction.Pay {
+			seller = buyer
+		}
+		return u.FreezeOn(bond, seller)
+	}
 	if e.Amount == 0 {
 		return u.FreezeOn(bond, seller, buyer)
 	}

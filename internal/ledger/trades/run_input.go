@@ -169,7 +169,8 @@ func (x *Run) enterRun(n *nettingRun, unit []*trade, maySettle bool) (met obstru
 		for leg := range t.moving {
 			to := x.PlaceOf(leg.to)
 			held := x.Read(&to)
-			if unsolicited && x.AdmitUnsolicited(to, held, leg.to.Asset == t.bond) == instruction.NotAccepted {
+			// Only from rule.ReceiversFreezeComesLast on does a gift to a frozen account get this far.
+			if unsolicited && (x.AdmitUnsolicited(to, held, leg.to.Asset == t.bond) == instruction.NotAccepted || x.FreezeOn(0, to.Party()) != state.Unrefused) {
 				return 0, false
 			}
 			if held > 0 || leg.from == leg.to {

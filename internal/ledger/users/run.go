@@ -5,6 +5,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/rule"
 )
 
 // Rest is what this part needs of the rest of the ledger.
@@ -90,7 +91,9 @@ func (x *Run) termsAtStake(in *instruction.Instruction) *instruction.Instruction
 		}
 		if body := x.rest.OpenTerms(instruction.KeyOfRef(in.TargetName())); body != nil {
 			// Only its taker has a side in an EndPledge. Anyone else could measure it against a user's limit.
-			if target := parsed(body); target.Kind != instruction.EndPledge || target.By == in.By || x.Protocol < 3 {
+			target := parsed(body)
+			isStranger := !target.Concerns(in.By) && rule.StrangersHaveNoStake.HoldsIn(x.Protocol)
+			if !isStranger && (target.Kind != instruction.EndPledge || target.By == in.By || x.Protocol < 3) {
 				return target
 			}
 		}

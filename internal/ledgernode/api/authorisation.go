@@ -55,22 +55,22 @@ func (s *Server) authorisationFor(token access.Token, of name) ([]byte, error) {
 	if use.Height == 0 {
 		return s.inheritedAuthorisation(token.Member, mayRead, of, nil)
 	}
-	latest, in, err := s.receiptAt(use.Place)
+	latest, in, err := s.receiptAt(use.Place, token.Member)
 	if err != nil || !mayRead(&in) {
 		return nil, errNotShown
 	}
-	proof, err := s.proveSigners(latest, &in)
+	proof, err := s.proveSigners(latest, &in, token.Member)
 	if errors.Is(err, store.ErrNotFound) && s.backend.Network.Genesis.Predecessor != nil {
 		return s.inheritedAuthorisation(token.Member, mayRead, of, latest)
 	} else if err != nil {
 		return nil, err
 	}
-	approvals, err := s.proveApprovals(&in, use.Height)
+	approvals, err := s.proveApprovals(&in, use.Height, token.Member)
 	return receipt.AppendApprovals(proof, approvals), err
 }
 
 // proveApprovals proves all of an instruction's approvals, or fails. newest is the height of its newest leaf.
-func (s *Server) proveApprovals(of *instruction.Instruction, newest uint64) (proofs [][]byte, _ error) {
+func (s *Server) proveApprovals(of *instruction.Instruction, newest, caller uint64) (proofs [][]byte, _ error) {
 	places, err := s.backend.Ledger.Approvals(of, newest)
 	if err != nil {
 		return nil, err
@@ -78,11 +78,11 @@ func (s *Server) proveApprovals(of *instruction.Instruction, newest uint64) (pro
 		return nil, fmt.Errorf("the instruction has had %d approvals, and an authorisation holds at most %d; ask for each approval by its own ref", len(places), receipt.MaxApprovals)
 	}
 	for _, place := range places {
-		proof, approval, err := s.receiptAt(place)
+		proof, approval, err := s.receiptAt(place, caller)
 		if err != nil {
 			return nil, replica.ErrApprovalsUnknown
 		}
-		if proof, err = s.proveSigners(proof, &approval); err != nil {
+		if proof, err = s.proveSigners(proof, &approval, caller); err != nil {
 			return nil, err
 		}
 		proofs = append(proofs, proof)
@@ -91,7 +91,7 @@ func (s *Server) proveApprovals(of *instruction.Instruction, newest uint64) (pro
 }
 
 // proveSigners makes an authorisation from an instruction's receipt.
-func (s *Server) proveSigners(latest []byte, in *instruction.Instruction) ([]byte, error) {
+func (s *Server) proveSigners(latest []byte, in *instruction.Instruction, caller uint64) ([]byte, error) {
 	ledger := s.backend.Ledger
 	signatures, err := ledger.Signatures(in)
 	if err != nil {
@@ -101,7 +101,7 @@ func (s *Server) proveSigners(latest []byte, in *instruction.Instruction) ([]byt
 	for i, signer := range in.Signatures {
 		place, brought, err := ledger.FindKey(signer.Member, signer.KeyVersion)
 		if brought {
-			keyReceipts[i], _, err = s.receiptAt(place)
+			keyReceipts[i], _, err = s.receiptAt(place, caller)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("this node no longer has the block that brought in member %d's key; ask one that keeps the archive", signer.Member)
@@ -110,14 +110,20 @@ func (s *Server) proveSigners(latest []byte, in *instruction.Instruction) ([]byt
 	return receipt.JoinAuthorisation(latest, signatures, keyReceipts), nil
 }
 
-// receiptAt returns a leaf's receipt, and its instruction.
-func (s *Server) receiptAt(place replica.Place) ([]byte, instruction.Instruction, error) {
+// receiptAt returns a leaf's receipt, and its instruction. If the block's table has retired, the caller's history proves the leaf
+// anew, if it has it. Another member's history would tell the caller how much that member does.
+func (s *Server) receiptAt(place replica.Place, caller uint64) ([]byte, instruction.Instruction, error) {
 	outcomes, err := s.backend.Ledger.Excerpt(place.Height, place.Index)
 	if err != nil {
 		return nil, instruction.Instruction{}, err
 	}
 	body, _ := outcomes.Leaf(place.Index)
 	in, err := instruction.DecodeBody(body)
+	if ledger := s.backend.Ledger; err == nil && in.Concerns(caller) && outcomes.Final.Electorate.Epoch() < ledger.Final().Electorate.Epoch() {
+		if page, head, err := ledger.ProveByHistory(caller, place.Height, outcomes.AppendLeaf(nil, place.Index)); err == nil {
+			return receipt.JoinByHistory(head.Finality.Append(nil), page), in, nil
+		}
+	}
 	return receipt.Join(outcomes.Final.Finality.Append(nil), inclusion(outcomes, place.Index)), in, err
 }
 
@@ -129,7 +135,7 @@ func (s *Server) inheritedAuthorisation(caller uint64, mayRead func(*instruction
 		return nil, errNotShown
 	}
 	if latest == nil {
-		page, head, err := s.backend.Ledger.ProveInherited(caller, use)
+		page, head, err := s.backend.Ledger.ProveByHistory(caller, use.Height, use.Leaf)
 		if err != nil || head.Finality == nil {
 			return nil, errNotShown
 		}

@@ -6,6 +6,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/tidewater-clearing/tidewater/instruction"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 )
 
@@ -29,7 +30,7 @@ func (s *Server) GetAdmission(ctx context.Context, request *v1.GetAdmissionReque
 	}
 	place, admitted, err := s.backend.Ledger.FindKey(id, 0)
 	if admitted {
-		response.Receipt, _, err = s.receiptAt(place)
+		response.Receipt, _, err = s.receiptAt(place, instruction.Anyone)
 	}
 	if err != nil {
 		return nil, connect.NewError(connect.CodeNotFound, errAdmissionPruned)

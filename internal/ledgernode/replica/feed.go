@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -37,6 +39,23 @@ func (r *Replica) FeedTo(member uint64, from history.Cursor, detail history.Deta
 	view := r.view.Load()
 	page, _, err := r.page(view, member, from, detail, height)
 	return page, view.final, err
+}
+
+// ProveByHistory returns the page that shows just one outcome in a member's history, and the block that proves it.
+func (r *Replica) ProveByHistory(member, height uint64, leaf []byte) (*history.Page, chain.FinalBlock, error) {
+	for from := (history.Cursor{Height: height}); ; {
+		page, final, err := r.Feed(member, from, history.Outcomes)
+		if err != nil || len(page.Entries) == 0 || page.Entries[0].To.Height > height {
+			return nil, final, cmp.Or(err, store.ErrNotFound)
+		}
+		for i, entry := range page.Entries {
+			if item := slices.IndexFunc(entry.Items, func(item history.Item) bool { return bytes.Equal(item.Leaf, leaf) }); item >= 0 {
+				asRead := history.ReadPage(wire.NewReader(page.Append(nil))) // Reading a page works out its hashes.
+				return asRead.Narrowing()(i, item), final, nil
+			}
+			from.Number = entry.To.Outcomes
+		}
+	}
 }
 
 // IsFeedInBucket reports whether Feed would wait for the network.

@@ -1,12 +1,10 @@
 package replica
 
 import (
-	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"io"
-	"slices"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -14,9 +12,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledger/refs"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/histories"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
-	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
-	"github.com/tidewater-clearing/tidewater/internal/protocol/history"
-	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 	"github.com/tidewater-clearing/tidewater/internal/storage/record"
 	"github.com/tidewater-clearing/tidewater/internal/storage/refindex"
 )
@@ -108,21 +103,4 @@ func (r *Replica) FindInherited(name refs.Name) (use InheritedUse, err error) {
 		}
 	}
 	return use, store.ErrNotFound
-}
-
-// ProveInherited returns the page that shows just that use's outcome in a member's history, and the block that proves it.
-func (r *Replica) ProveInherited(member uint64, use InheritedUse) (*history.Page, chain.FinalBlock, error) {
-	for from := (history.Cursor{Height: use.Height}); ; {
-		page, final, err := r.Feed(member, from, history.Outcomes)
-		if err != nil || len(page.Entries) == 0 || page.Entries[0].To.Height > use.Height {
-			return nil, final, cmp.Or(err, store.ErrNotFound)
-		}
-		for i, entry := range page.Entries {
-			if item := slices.IndexFunc(entry.Items, func(item history.Item) bool { return bytes.Equal(item.Leaf, use.Leaf) }); item >= 0 {
-				asRead := history.ReadPage(wire.NewReader(page.Append(nil))) // Reading a page works out its hashes.
-				return asRead.Narrowing()(i, item), final, nil
-			}
-			from.Number = entry.To.Outcomes
-		}
-	}
 }

@@ -31,6 +31,14 @@ const AliasesHaveNoInitials Rule = 5
 // Before, such an instruction was not permitted once it had its approvals.
 const NewKeysKeepWhatAwaitsApproval Rule = 5
 
+// StrangersHaveNoStake judges a request about others' instruction as if that were not there. Before, a stranger's user could measure a
+// change of supply that awaited its turn against its own limit.
+const StrangersHaveNoStake Rule = 5
+
+// ReceiversFreezeComesLast tells a FOP or a PAY that another member's account is frozen only if it would otherwise move something there.
+// Before, a member that held nothing could tell which of another's accounts were frozen.
+const ReceiversFreezeComesLast Rule = 5
+
 // Version 5: settlement.
 
 // CloseOutIsAReview ends a defaulter's trades at the close-out's own place in the chain, before the settlement clock goes on, and
