@@ -1153,7 +1153,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1588](bugs/bug-1588-void-needs-the-whole-history.md) | `void` needs the member's whole history | **open** |
 | [1589](bugs/bug-1589-a-doubted-unit-lets-a-contradictory-request-through.md) | a doubted unit let a contradictory request through | mended |
 | [1590](bugs/bug-1590-the-gateway-signs-an-earlier-release-after-a-link-has-failed.md) | the gateway signs an earlier release after a link has failed | mended |
-| [1591](bugs/bug-1591-a-release-to-send-later-never-lifts-a-failed-links-hold.md) | a release to send later never lifts a failed link's hold | **open** |
+| [1591](bugs/bug-1591-a-release-to-send-later-never-lifts-a-failed-links-hold.md) | a release to send later never lifts a failed link's hold | mended |
 | [1592](bugs/bug-1592-the-gateway-takes-a-respelt-message-id.md) | the gateway took a respelt BizMsgIdr or CmonId | mended |
 | [1593](bugs/bug-1593-a-rejection-that-names-two-orders.md) | a rejection that named two orders returned the bonds | mended |
 | [1594](bugs/bug-1594-a-live-backup-sent-orders-again.md) | folders from a live backup sent orders again | **open** |

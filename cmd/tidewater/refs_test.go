@@ -170,3 +170,15 @@ func TestOnABusyNetworkARepeatGetsItsReceiptsAndANewPaymentSettles(t *testing.T)
 		clitest.Self.Succeed(t, dir, "pay --key members/2.key --from 2/1 --to 1/1 --currency USD --amount 1 --ref "+ref)
 	}
 }
+
+func TestAReleaseThatIsDraftedToSendLaterLiftsAFailedLinksHold(t *testing.T) {
+	_, expect := openDesk(t)
+	expect(fundBuyer, "outcome settled", "")
+	expect("transfer --key 1.key --key 2.key --hold --no-wait "+smallSale, "on hold", "")
+	expect("transfer --key 1.key --ref C --from 1/0 --to 2/0 --with T-1 --hold --no-wait"+bonds+"1", "on hold", "")
+	expect("release --key 1.key --ref R-1 --target T-1 --send-later --draft early", "", "")
+	expect("cancel --key 1.key --target C", "is cancelled", "")
+	expect("release --key 1.key --ref R-2 --target T-1 --send-later --draft late", "", "")
+	expect("cosign early --dispatch-key 1.key --submit", "outcome cancelled", "refused")
+	expect("cosign late --dispatch-key 1.key --submit", "has been released", "")
+}

@@ -204,7 +204,15 @@ func (s *submission) reserve(command *cobra.Command, in *instruction.Instruction
 		if errors.As(checkNotSentBefore(ctx, c, signer, in), &repeat) {
 			return nil
 		}
-		return c.Reserve(ctx, signer, in)
+		if err := c.Reserve(ctx, signer, in); err != nil || in.Kind != instruction.Release || !s.sendLater {
+			return err
+		}
+		// Its signature has no time, so only this shows that it is later than a link's failure.
+		use, err := c.LookUp(ctx, signer, in.Ref)
+		if in.Checked = max(in.Checked, use.Checked); err != nil {
+			command.PrintErrf("warning: this release may not lift the hold of a link that has failed (%s).\n", printable(err.Error()))
+		}
+		return nil
 	})
 	if repeat != nil {
 		return fmt.Errorf("member %d's %w", signer.Member, printableError{repeat})

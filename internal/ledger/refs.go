@@ -42,7 +42,7 @@ func (r *registry) checkCosigners(in *instruction.Instruction, first, protocol u
 		if s.Ref == "" {
 			continue
 		}
-		switch r.checkRef(refs.NameOf(s.Member, s.Ref), r.believed(s.Checked), height) {
+		switch r.checkRef(refs.NameOf(s.Member, s.Ref), r.Believed(s.Checked), height) {
 		case ErrCheckedAhead:
 			return ErrCheckedAhead
 		case ErrUsed:
@@ -55,15 +55,15 @@ func (r *registry) checkCosigners(in *instruction.Instruction, first, protocol u
 }
 
 func (r *registry) checkedOf(in *instruction.Instruction) uint64 {
-	checked := r.believed(in.Checked)
+	checked := r.Believed(in.Checked)
 	if r.users.VouchesFor(in) {
 		return max(checked, r.refs.Horizon(in.By))
 	}
 	return checked
 }
 
-// believed returns the height up to which a signer's claim to have checked its ref holds on this chain.
-func (r *registry) believed(checked uint64) uint64 {
+// Believed returns the height up to which a signer's claim to have checked its ref holds on this chain.
+func (r *registry) Believed(checked uint64) uint64 {
 	return instruction.CheckedHeight(checked, int(r.amendments.Epoch.Restarts), r.amendments.Epoch.CommonHeight)
 }
 
@@ -115,7 +115,7 @@ func (f FinalRefs) CheckCosigners(in *instruction.Instruction) error {
 func (f FinalRefs) CheckedOf(in *instruction.Instruction) uint64 { return f.state.checkedOf(in) }
 
 // Believed returns the height that a Checked stands for on this chain.
-func (f FinalRefs) Believed(checked uint64) uint64 { return f.state.believed(checked) }
+func (f FinalRefs) Believed(checked uint64) uint64 { return f.state.Believed(checked) }
 
 // IsUsed reports whether the ledger remembers a use of a ref.
 func (f FinalRefs) IsUsed(name refs.Name) bool { return f.state.isUsed(name) }

@@ -84,6 +84,8 @@ func (s *script) parseInstruction(words []string, now int64, adjustments ...func
 			setRoute(&in, from, to)
 		} else if at, isSigning := strings.CutPrefix(word, "signed="); isSigning {
 			signedAt = parseTime(at)
+		} else if height, isChecked := strings.CutPrefix(word, "checked="); isChecked {
+			in.Checked = must.Get(strconv.ParseUint(height, 10, 64))
 		} else if word == "sent-later" {
 			signedAt = instruction.SentLater
 		} else if name, value, _ := strings.Cut(word, "="); !setSchedule(&in.Schedule, name, value) && !setUsers(&in, &keys, name, value) && !setRareField(&in, name, value) {

@@ -6,6 +6,8 @@
 
 **Cause.** Such a signature gives no time, so the ledger can't tell that it was made after the failure.
 
-**Open.** No fix has been tried. The time of the dispatch can't stand in, since a release that was signed before the failure and sent after it would bring bug 1571 back.
+**Fix.** The trade also notes the height of the block that told of the failure. Such a release lifts the hold if its `checked` is at least that, since its signer has then seen that block. `release --draft --send-later` signs the newest height. The time of the dispatch can't stand in, since a release that was signed before the failure and sent after it would bring bug 1571 back.
 
-**Test.** `TestAReleaseToSendLaterLiftsTheHoldOfALinkThatHadFailed`, which is expected to fail.
+**Cost.** That draft reads the member's used refs, which may need an archive, and warns if it can't. One that is drafted offline shows no height, and nothing tells it from one that was signed before the failure, so it is still `cancelled`.
+
+**Test.** `TestAReleaseToSendLaterLiftsTheHoldOfALinkThatHadFailed`, whose release now has a `checked`, and `TestAReleaseThatIsDraftedToSendLaterLiftsAFailedLinksHold`.

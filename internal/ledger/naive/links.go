@@ -361,7 +361,7 @@ func (n *Ledger) tellLinkedTrades() {
 		case len(with) > 0 && n.isDebt(t),
 			len(with) > 0 && t.agreed() == instruction.BothSides && t.step != instruction.Unmatched && !t.isOneMembers() && !slices.Contains(t.with, tie{name: news.about}):
 			if t.loseLinksBack(news.about); rule.NoReleaseLiftsALaterHold.HoldsIn(n.protocol) {
-				t.unlinkedAt = n.now
+				t.unlinkedAt, t.unlinkedIn = n.now, n.refs.height
 			}
 			n.step(t, instruction.OnHold)
 		case !news.settled:

@@ -56,7 +56,8 @@ func (n *Ledger) request(in instruction.Instruction) instruction.Outcome {
 	if signedAt <= instruction.SentLater {
 		signedAt = n.now
 	}
-	isOvertaken, heldAt := t.unlinkedAt != 0 && in.SignedAt() <= t.unlinkedAt, t.heldAt
+	hasSeen := in.SignedAt() == instruction.SentLater && n.believed(in.Checked) >= t.unlinkedIn
+	isOvertaken, heldAt := t.unlinkedAt != 0 && in.SignedAt() <= t.unlinkedAt && !hasSeen, t.heldAt
 	for i, side := range []instruction.Sides{instruction.FromSide, instruction.ToSide} {
 		if sides&side != 0 && in.Kind == instruction.Release {
 			isOvertaken, heldAt[i] = isOvertaken || in.SignedAt() > instruction.SentLater && signedAt < heldAt[i], 0

@@ -14,6 +14,7 @@ type trade struct {
 	openedIn int64
 	// unlinkedAt is when a failed link put it on hold, while that lasts.
 	unlinkedAt int64
+	unlinkedIn uint64
 	// heldAt is the time of the last HOLD or revocation of each side, while that side is held.
 	heldAt [2]int64
 	// sides has the deliverer's first.

@@ -21,6 +21,8 @@ type extras struct {
 	openedIn int64
 	// unlinkedAt is the time as of which a failed link has put it on hold, or zero once no side is held.
 	unlinkedAt int64
+	// unlinkedIn is the height of the block that told of that.
+	unlinkedIn uint64
 	// heldAt is, for the From and the To side, the time of the last Hold or revocation that holds it, or zero.
 	heldAt [2]int64
 	// claims are the latest market claims that it has raised. Some may have ended. See exemptFromUnreached too.
@@ -119,7 +121,7 @@ func encodeExtras(e codec.Encoder, t *trade) {
 		e.Numbers(uint64(x.openedIn))
 	}
 	if x.unlinkedAt != 0 {
-		e.Numbers(uint64(x.unlinkedAt))
+		e.Numbers(uint64(x.unlinkedAt), x.unlinkedIn)
 	}
 	if x.heldAt != [2]int64{} {
 		e.Numbers(uint64(x.heldAt[0]), uint64(x.heldAt[1]))
@@ -190,7 +192,8 @@ func decodeExtras(d *codec.Decoder, t *trade, last *instruction.Instruction) {
 		t.ownExtras().openedIn = int64(d.Number())
 	}
 	if wasUnlinked {
-		t.ownExtras().unlinkedAt = int64(d.Number())
+		own := t.ownExtras()
+		own.unlinkedAt, own.unlinkedIn = int64(d.Number()), d.Number()
 	}
 	if wasHeld {
 		t.ownExtras().heldAt = [2]int64{int64(d.Number()), int64(d.Number())}

@@ -12,15 +12,19 @@ import (
 var eachSide = [2]instruction.Sides{instruction.FromSide, instruction.ToSide}
 
 // isHeldSince reports whether a release was signed before what holds its sides. A hold and a release that were signed together
-// count in their order. A release that gives no time counts as of its arrival, but never lifts a failed link's hold.
-func (t *trade) isHeldSince(release *state.Prepared, sides instruction.Sides) bool {
-	signedAt, x := release.SignedAt(), t.extra()
+// count in their order. A release that gives no time counts as of its arrival, but it lifts a failed link's hold
+// only if its Checked shows that its signer had seen the failure.
+func (x *Run) isHeldSince(t *trade, release *state.Prepared, sides instruction.Sides) bool {
+	signedAt, own := release.SignedAt(), t.extra()
 	for i, side := range eachSide {
-		if sides&side != 0 && instruction.SentLater < signedAt && signedAt < x.heldAt[i] {
+		if sides&side != 0 && instruction.SentLater < signedAt && signedAt < own.heldAt[i] {
 			return true
 		}
 	}
-	return x.unlinkedAt != 0 && signedAt <= x.unlinkedAt
+	if signedAt == instruction.SentLater {
+		return x.rest.Believed(release.Checked) < own.unlinkedIn
+	}
+	return own.unlinkedAt != 0 && signedAt <= own.unlinkedAt
 }
 
 // noteHeld notes the time of a hold, on a copy of a trade.
@@ -47,6 +51,7 @@ func (x *Run) noteRequest(t *trade, request *state.Prepared, sides instruction.S
 		}
 	}
 	if t.held == 0 && t.extra().unlinkedAt != 0 {
-		t.ownExtras().unlinkedAt = 0
+		own := t.ownExtras()
+		own.unlinkedAt, own.unlinkedIn = 0, 0
 	}
 }

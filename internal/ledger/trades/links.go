@@ -280,7 +280,8 @@ func (x *Run) followFailure(old *trade, failed link) {
 		return
 	}
 	if rule.NoReleaseLiftsALaterHold.HoldsIn(x.Protocol) {
-		t.ownExtras().unlinkedAt = x.Now
+		own := t.ownExtras()
+		own.unlinkedAt, own.unlinkedIn = x.Now, x.Height
 	}
 	t.leaveQueue()
 	t.step = instruction.OnHold

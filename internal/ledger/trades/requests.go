@@ -45,7 +45,7 @@ func (x *Run) setHeld(p *state.Prepared) instruction.Outcome {
 	if answer != instruction.Settled {
 		return answer
 	}
-	if p.Kind == instruction.Release && old.isHeldSince(p, sides) {
+	if p.Kind == instruction.Release && x.isHeldSince(old, p, sides) {
 		return instruction.Cancelled
 	}
 	t := new(*old)
@@ -235,4 +235,13 @@ func (r *Register) Synonyms(request *instruction.Instruction) iter.Seq[instructi
 			yield(key)
 		}
 	}
+}
+
+// followsUnlinking reports whether a request was signed after its trade's link had failed. A signature to be sent later has no
+// time, but its Checked is a height that its signer had seen.
+func (x *Run) followsUnlinking(p *state.Prepared, t *trade) bool {
+	if p.SignedAt() == instruction.SentLater {
+		return x.rest.Believed(p.Checked) >= t.extra().unlinkedIn
+	}
+	return p.SignedAt() > t.extra().unlinkedAt
 }

@@ -14,6 +14,8 @@ import (
 type Rest interface {
 	// IsTaken reports whether a ref is known to be used, by anything but an instruction that awaits approval.
 	IsTaken(sender uint64, ref string) bool
+	// Believed returns the height that a Checked stands for on this chain.
+	Believed(checked uint64) uint64
 	// IsUpgraded reports whether protocol version 2 has ended. The block that ends it still has the old rules.
 	IsUpgraded() bool
 	// HasLimits reports whether a key is that of a user with limits.
