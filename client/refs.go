@@ -59,12 +59,9 @@ func MadeUpAt(ref string) uint64 {
 	return 0
 }
 
-// Void forces an answer for one of the signer's refs, which may be one under which it has cosigned. It returns the receipt
-// of whatever used the ref first. If that is of the kind Void, nothing has settled under the ref, and nothing ever will.
-// A trade that is open stays open: cancel it.
-//
-// For an instruction that awaits approval, Void sends that Cancel itself, and returns the instruction's receipt after it.
-func (c *Client) Void(ctx context.Context, signer instruction.Signer, ref string) (*receipt.Receipt, error) {
+// VoidOwn is Void without the search for what the signer has signed together with another sender. The receipt of a Void that is
+// not Cancelled says that there may be such an instruction.
+func (c *Client) VoidOwn(ctx context.Context, signer instruction.Signer, ref string) (*receipt.Receipt, error) {
 	r, err := c.Instruct(ctx, &instruction.Instruction{Kind: instruction.Void, By: signer.Member, Ref: ref}, signer)
 	if used, is := errors.AsType[*RefUsedError](err); is {
 		r, err = used.First, nil

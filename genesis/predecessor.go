@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tidewater-clearing/tidewater/internal/protocol/rule"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
 
@@ -72,6 +73,11 @@ func (b Bytes) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, b), 
 func (b *Bytes) UnmarshalText(text []byte) (err error) {
 	*b, err = hex.AppendDecode(nil, text)
 	return err
+}
+
+// HasAlwaysHad reports whether a rule has held in every block of the network's past.
+func (f *File) HasAlwaysHad(r rule.Rule) bool {
+	return f.Predecessor == nil && r.HoldsIn(f.Version.Number())
 }
 
 // Origin returns the height and the time from which the chain's first block follows on.

@@ -29,6 +29,15 @@ const (
 	maxCosignerRefSize = 2 + 4*MaxRefLength + binary.MaxVarintLen64
 )
 
+// A Void can't have a ref that an instruction of its member's own has used. So from protocol version 5, a Reserve of one's own ref
+// until one of these times, which are long past, stands in for it. It ends as NotPermitted where the Void would, or else settles.
+const (
+	// UntilStopsJoint also stops the member's joint signatures under the Target, as a Void does.
+	UntilStopsJoint = 1
+	// UntilAsksJoint changes nothing.
+	UntilAsksJoint = 2
+)
+
 // Why the ledger passes over an instruction for its cosignatures. See CheckCosigners.
 var (
 	ErrCosignerRefTooEarly = Malformed.At("signatures", "a cosigner's own ref needs protocol version 4. Until the network is upgraded, leave it out")
@@ -53,6 +62,16 @@ func (in *Instruction) HasCosignerRefs() bool {
 		}
 	}
 	return false
+}
+
+// IsJoint reports whether the signature at an index is a cosigner's that has no ref of its own, and so goes by the sender's.
+func (in *Instruction) IsJoint(signature int) bool {
+	return signature > 0 && signature < len(in.Signatures) && in.Signatures[signature].Ref == ""
+}
+
+// IsKnownByAnothersRef reports whether a member has signed another's instruction, and may call it by that one's ref.
+func (in *Instruction) IsKnownByAnothersRef(member uint64) bool {
+	return in.Sender() != member && in.IsSignedBy(member) && in.RefOf(member) != in.Ref
 }
 
 // RefOf returns the ref of a member's that the instruction uses, as its sender or as a cosigner, or nothing.

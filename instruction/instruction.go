@@ -48,7 +48,8 @@ const (
 	// Hold keeps the open instruction Target from settling, until By sends Release.
 	Hold
 	Release
-	// Void uses its ref and does nothing else, so its receipt proves that nothing under that ref will ever settle.
+	// Void uses its ref, so its receipt proves that nothing under that ref will ever settle. From protocol version 5 it also stops
+	// what By signs together with another sender of that ref, and ends as NotPermitted if such an instruction may have entered.
 	Void
 	// Reserve lets a copy of the instruction Target that could be carried out now still be carried out at any time up to
 	// Until, however many refs the ledger forgets meanwhile.
@@ -349,6 +350,9 @@ func (k Kind) HasBy() bool { return k.fields()&hasBy != 0 }
 
 // ByOperators reports whether the kind is signed by a threshold of operators.
 func (k Kind) ByOperators() bool { return k.fields()&byOperators != 0 }
+
+// IsOperation reports whether any of the operators who sign the kind could be its sender.
+func (k Kind) IsOperation() bool { return k.ByOperators() && !k.IsBySupervisor() }
 
 func (k Kind) String() string {
 	if k.fields() == 0 {

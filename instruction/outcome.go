@@ -44,7 +44,8 @@ const (
 	AlreadyRequested
 )
 
-// Repeated refuses a Hold or a Release whose mark its trade remembers: see MarkedRef.
+// Repeated refuses a Hold or a Release whose mark its trade remembers: see MarkedRef. It also refuses an operation whose ref and
+// terms another operator has sent.
 const Repeated Outcome = 23
 
 // stepBit is set in every step and in no ending.

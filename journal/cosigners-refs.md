@@ -19,7 +19,7 @@ That alone would not end older drafts, since a sender can sign again with the co
 We did not sign them under another domain: a client would then have to know the version before it signs, and all that was on its way at the upgrade would be lost.
 
 **What is left.** On a network that was founded in version 4, a program that signs with no time and no ref still makes a cosignature that lasts until its expiry, if the sender gives no time either. Nothing claims to withdraw it. On an upgraded network [it doesn't count](bugs/bug-895-an-undated-cosignature-outlived-the-upgrade.md).
-And whoever signs together with the sender has no ref to void. If that trade is open, `void` finds it by name and fails.
+Whoever signs together with the sender [voids the sender's ref](joint-signatures.md).
 
 **Cost.** The usual body has the same bytes as before. In three alternate runs without AVX-512 on a shared Xeon, checking an envelope of 1,000 trades took 1.22 to 1.33 ms before and 1.14 to 1.24 after, and sealing it 1.60 to 1.70 and 1.68 to 1.83. Executing them was not timed.
 `cosign` reserves its ref, which takes a block, or warns after 5 s if it is offline.

@@ -31,7 +31,7 @@ The core's tester checked about 55,000 answers and 13,000 reads from eight runs 
 | Third fixes: the agent, the gateway, restarts and rations | 2 | 0 | 0 | 0 |
 | Third fixes: renewals and operators' refs, for only 7 minutes | 0 | 0 | 0 | 0 |
 
-**Leads of the last of these.** `hold` refuses one's own number as `--target-sender`, unlike `cancel` and `release`. A repeated ref gives a cosigner who never used it the first sender's old receipt. And, by reading only, a renewal's `CANCEL` line could share its ref with a `VOID`.
+**Leads of the last of these.** `hold` refuses one's own number as `--target-sender`, unlike `cancel` and `release`. A repeated ref gives a cosigner who never used it the first sender's old receipt. And, by reading only, a renewal's `CANCEL` line could share its ref with a `VOID`. The first and the last were bugs 1820 and 1821. The second is as meant: the sender has used that ref for those terms, so it is a repeat, and the receipt's signers show who signed.
 
 **What that shows.** The ledger's rules, which have a second ledger and recorded days to be compared with, came through almost clean. Everywhere else each tester found more, and over a third of that had been caused by a fix. Most lay where a program must guess what its owner meant: whether a command is a repeat, what to renew after a restart, and whether a file has been restored. Those need a fact on the ledger, and not a better guess.
 

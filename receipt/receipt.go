@@ -134,6 +134,11 @@ func (r *Receipt) BusinessDate() instruction.Date { return r.calendar.DateAt(int
 // the seller's amount.
 func (r *Receipt) Moved() instruction.Movement { return r.Instruction.Moved(r.Outcome, r.Progress) }
 
+// MayHaveMoved is false only if the receipt shows that its instruction has moved nothing so far.
+func (r *Receipt) MayHaveMoved() bool {
+	return r.Outcome == instruction.Settled || r.Progress.Closing || r.Progress.Total != (instruction.Movement{}) || r.Instruction.MayHaveSwept(r.Outcome)
+}
+
 // AppendInclusion appends the inclusion of the leaf at index among count.
 func AppendInclusion(out, leaf []byte, index, count int, siblings []genesis.Hash) []byte {
 	return merkle.NewPath(index, count, siblings).Append(wire.AppendBytes(out, leaf))

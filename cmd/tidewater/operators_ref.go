@@ -14,18 +14,16 @@ import (
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/rule"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
 // Any of the operators who sign an operation could be its sender, and refs are each member's own. A repeat with another key
-// first would so be a new instruction, and could undo a later decision. So operators who sign together all use the ref, and
-// none signs an operation that it has already sent or signed under that ref.
+// first would so be a new instruction, and could undo a later decision. From protocol version 5 the ledger refuses it. Operators
+// who sign together also all use the ref, so that a repeat gets the first receipt.
 
-// isAnyOperators reports whether any operator can be the sender of a kind.
-func isAnyOperators(kind instruction.Kind) bool { return kind.ByOperators() && !kind.IsBySupervisor() }
-
-// cosignedSearch is how long an operator's history is searched for an operation that it has cosigned. A suspension must not wait
-// for an archive, or for a large member's whole past.
+// cosignedSearch is how long an operator's history is searched for an operation that it has cosigned before the ledger kept them.
+// A suspension must not wait for an archive, or for a large member's whole past.
 const cosignedSearch = 3 * time.Second
 
 // firstUseOfOperation returns the receipt of the same operation under the same ref that the signer has signed, whoever sent it, or nil.
@@ -42,9 +40,12 @@ func firstUseOfOperation(ctx context.Context, c *client.Client, signer instructi
 	} else if err != nil && !errors.Is(err, client.ErrPruned) {
 		return nil, err
 	}
+	if c.Verifier().Genesis().HasAlwaysHad(rule.AnOperationIsDoneOnce) {
+		return nil, err
+	}
 	ctx, cancel := context.WithTimeout(client.AllowStale(ctx), cosignedSearch)
 	defer cancel()
-	cosigned, _ := searchEndings(ctx, c, signer, in.Ref) // What it leaves unread is the rest of bug 1503.
+	cosigned, _ := c.FindCosigned(ctx, signer, in.Ref)
 	if at := slices.IndexFunc(cosigned[in.Ref], func(r *receipt.Receipt) bool { return r.Outcome == instruction.Settled && isSame(r) }); at >= 0 {
 		return cosigned[in.Ref][at], nil
 	}
@@ -53,7 +54,7 @@ func firstUseOfOperation(ctx context.Context, c *client.Client, signer instructi
 
 // checkNotSentBefore is for an operator that is to draft, or to cosign under another ref.
 func checkNotSentBefore(ctx context.Context, c *client.Client, signer instruction.Signer, in *instruction.Instruction) error {
-	if !isAnyOperators(in.Kind) {
+	if !in.Kind.IsOperation() {
 		return nil
 	}
 	first, err := firstUseOfOperation(ctx, c, signer, *in)

@@ -7,7 +7,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api/apitest"
 	"github.com/tidewater-clearing/tidewater/internal/testkit"
-	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 func TestAnOperationsRefDoesNotDependOnWhoSignsFirst(t *testing.T) {
@@ -51,7 +50,7 @@ func reinstateByDraft(expect func(line, printed, failure string) string) {
 }
 
 func TestAnOperatorDoesNotSignAgainWhatItHasCosigned(t *testing.T) {
-	_, expect := openDesk(t)
+	_, expect := openDesk(t, inVersion4)
 	reinstateByDraft(expect)
 	moveToAnotherMachine(t)
 	expect("reinstate --ref R-1 --member 2 --key 1.key --key 3.key", "", "ref already used")
@@ -64,9 +63,6 @@ func TestAnOperatorDoesNotSignAgainWhatItHasCosigned(t *testing.T) {
 
 func TestAnOperatorDoesNotSignAgainWhatItHasCosignedInABlockThatIsPruned(t *testing.T) {
 	testkit.Slow(t)
-	if openbug.Fails(t, 1503, "the later suspension is lifted") {
-		return
-	}
 	chain := apitest.StartPruning(t, 2, 0, func(file *genesis.File) { file.Parameters.CheckpointInterval = 8 })
 	expect := openDeskOn(t, chain)
 	reinstateByDraft(expect)
@@ -79,13 +75,34 @@ func TestAnOperatorDoesNotSignAgainWhatItHasCosignedInABlockThatIsPruned(t *test
 	}
 }
 
-func TestANewOperationIsNotTakenForOneThatItsSenderHasCosigned(t *testing.T) {
+func inVersion4(file *genesis.File) { file.Version = genesis.Version4 }
+
+func TestAnOperationIsDoneOnceWhoeverSendsOrCosignsIt(t *testing.T) {
 	_, expect := openDesk(t)
+	reinstateByDraft(expect)
+	moveToAnotherMachine(t)
+	expect("reinstate --ref R-1 --member 2 --key 1.key --key 0.key", "sender 0", "")
+	expect("reinstate --ref R-1 --member 2 --key 3.key --draft again", "", "")
+	expect("cosign again --key 1.key --ref C-2 --submit", "", "repeated request")
+	expect("reinstate --ref R-1 --member 2 --key 1.key --key 0.key --cosigner-ref C-3", "", "ref already used")
+	expect("transfer --key 2.key --ref T --from 2/0 --to 1/0"+bonds+"1", "", "suspended")
+	expect("reinstate --ref R-2 --member 2 --key 1.key --key 3.key", "outcome settled", "")
+}
+
+func TestANewOperationIsNotTakenForOneThatItsSenderHasCosigned(t *testing.T) {
+	for version, refusal := range map[genesis.Version]string{genesis.Version4: "ref already used", genesis.NewestVersion: "repeated request"} {
+		checkNewOperation(t, version, refusal)
+	}
+}
+
+func checkNewOperation(t *testing.T, version genesis.Version, refusal string) {
+	_, expect := openDesk(t, func(file *genesis.File) { file.Version = version })
 	expect("suspend --ref S-1 --member 2 --key 0.key --draft first", "", "")
 	expect("cosign first --key 1.key --ref C-1 --submit", "outcome settled", "")
 	expect("reinstate --ref R-1 --member 2 --key 0.key --key 1.key", "outcome settled", "")
-	for _, other := range []string{"3.key", "3.key --cosigner-ref C-9", "0.key --cosigner-ref C-9"} {
-		expect("suspend --ref S-1 --member 2 --key 1.key --key "+other, "", "ref already used")
+	expect("suspend --ref S-1 --member 2 --key 1.key --key 0.key --cosigner-ref C-9", "", "ref already used")
+	for _, other := range []string{"3.key", "3.key --cosigner-ref C-9"} {
+		expect("suspend --ref S-1 --member 2 --key 1.key --key "+other, "", refusal)
 	}
 	expect("transfer --key 2.key --ref F --from 2/0 --to 1/0 --hold --no-wait"+bonds+"1", "on hold", "")
 	for range 2 {

@@ -37,7 +37,7 @@ func TestVoidTurnsDownWhatAwaitsApprovalOrSaysThatItHasNot(t *testing.T) {
 	expect("transfer --key 1.key --key anna.key --no-wait "+smallSale, "awaiting approval", "")
 	expect("void --key 2.key --ref T-1", "", "--target-sender 1")
 	expect("cancel --key 2.key --ref C-1 --target T-1 --target-sender 1", "T-1 is cancelled", "")
-	expect("void --key 2.key --ref T-1", "outcome cancelled", "")
+	expect("void --key 2.key --ref T-1", "outcome not permitted", "")
 }
 
 const smallSale = "--ref T-1 --from 1/0 --to 2/0 --quantity 1 --currency USD --amount 990.00 --isin " + apitest.Bond

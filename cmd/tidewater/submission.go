@@ -80,7 +80,7 @@ func (s *submission) run(command *cobra.Command, in instruction.Instruction) err
 	if in.Kind.HasBy() {
 		in.By = signers[0].Member
 	}
-	if (in.Kind == instruction.Cancel || in.Kind == instruction.Release) && in.TargetSender != nil && *in.TargetSender == in.By {
+	if in.TargetSender != nil && *in.TargetSender == in.By {
 		in.TargetSender, s.meansOwnTarget = nil, true
 	}
 	if s.complete != nil {
@@ -111,7 +111,7 @@ func (s *submission) run(command *cobra.Command, in instruction.Instruction) err
 		return fmt.Errorf("nothing was signed: %w", err)
 	}
 	if s.draft == "" && !s.signOnly {
-		if isAnyOperators(in.Kind) && len(signers) > 1 && in.Ref != "" {
+		if in.Kind.IsOperation() && len(signers) > 1 && in.Ref != "" {
 			return s.sendOperation(command, in, signers)
 		}
 		return s.sendSigned(command, in, signers)

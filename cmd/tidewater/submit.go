@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -290,16 +291,14 @@ func (f *fileSubmission) note(answer bulk.Answer) error {
 
 // noteVoids judges the VOID lines as the command void does. It comes last, since other lines may end or add cosigned trades.
 func (f *fileSubmission) noteVoids(ctx context.Context, c *client.Client, lines []bulk.Line, answers []bulk.Answer) (err error) {
-	judges, t := f.judgesOf(ctx, c, lines, answers), &f.tally
-	for _, answer := range answers {
+	verdicts, t := f.judgeVoids(ctx, c, lines, answers), &f.tally
+	for i, answer := range answers {
 		if answer.Err != nil {
 			err = cmp.Or(err, f.note(answer))
 			continue
 		}
-		line, r := &t.Lines[answer.Index], answer.Receipt
-		ctx, cancel := context.WithTimeout(ctx, f.timeout)
-		verdict := judges[lines[answer.Index].Instruction.Sender()].void(ctx, r)
-		if cancel(); isUnanswered(verdict) {
+		line, r, verdict := &t.Lines[answer.Index], answer.Receipt, verdicts[i]
+		if isUnanswered(verdict) {
 			line.Error, err = verdict.Error(), cmp.Or(err, f.keep(line, r))
 			continue
 		}
@@ -316,6 +315,26 @@ func (f *fileSubmission) noteVoids(ctx context.Context, c *client.Client, lines 
 		err = cmp.Or(err, f.keep(line, r))
 	}
 	return err
+}
+
+// judgeVoids judges many at once, since one whose ref was used may take a block.
+func (f *fileSubmission) judgeVoids(ctx context.Context, c *client.Client, lines []bulk.Line, answers []bulk.Answer) []error {
+	const atOnce = 256
+	judges, verdicts := f.judgesOf(ctx, c, lines, answers), make([]error, len(answers))
+	var judging errgroup.Group
+	judging.SetLimit(atOnce)
+	for i, answer := range answers {
+		if answer.Err == nil {
+			judging.Go(func() error {
+				ctx, cancel := context.WithTimeout(ctx, f.timeout)
+				defer cancel()
+				verdicts[i] = judges[lines[answer.Index].Instruction.Sender()].void(ctx, answer.Receipt)
+				return nil
+			})
+		}
+	}
+	_ = judging.Wait() // Each has returned nil.
+	return verdicts
 }
 
 // judgesOf returns a judge for each member that has sent VOID lines, since each has its own refs and its own history.

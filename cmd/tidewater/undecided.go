@@ -43,7 +43,7 @@ func undecided(ref string, err error) error {
 func isUnanswered(err error) bool {
 	return errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled) || errors.Is(err, client.ErrUnconfirmed) ||
 		errors.Is(err, client.ErrStale) || errors.Is(err, client.ErrPruned) || errors.As(err, new(*client.UndecidedError)) || errors.As(err, new(*connect.Error)) ||
-		errors.As(err, new(*receipt.UnconfirmedRestartError)) || errors.As(err, new(agentError)) || errors.Is(err, errWithheld)
+		errors.As(err, new(*receipt.UnconfirmedRestartError)) || errors.As(err, new(agentError)) || errors.Is(err, client.ErrSomeAccounts)
 }
 
 // sends reports whether a command sends instructions and waits for their answers. A gateway or a service puts those in its replies.

@@ -23,11 +23,11 @@ type judge struct {
 	signer instruction.Signer
 	// cosigned returns the open trades that the member has cosigned, and that have one of the judged refs as their sender's.
 	cosigned func() (map[string]client.OpenTrade, error)
-	// ended is searchEndings for the judged refs.
+	// ended is FindCosigned for the judged refs.
 	ended func() (map[string][]*receipt.Receipt, error)
 	// olderCosignatures is checkNoOlderCosignatures.
 	olderCosignatures func() error
-	// meansOwnRefs says that the user has signed no other member's trade of these refs, so that the history is not searched.
+	// meansOwnRefs says that the user, or the ledger, vouches that it has signed no other member's trade of these refs. The history is then not searched.
 	meansOwnRefs bool
 }
 
@@ -41,7 +41,7 @@ func newJudge(ctx context.Context, patience time.Duration, c *client.Client, sig
 	ended := sync.OnceValues(func() (map[string][]*receipt.Receipt, error) {
 		ctx, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
-		return searchEndings(ctx, c, signer, refs...)
+		return c.FindCosigned(ctx, signer, refs...)
 	})
 	olderCosignatures := sync.OnceValue(func() error {
 		ctx, cancel := context.WithTimeout(ctx, patience)
@@ -62,7 +62,7 @@ func findCosigned(ctx context.Context, patience time.Duration, find tradeFinder,
 			return nil, err
 		}
 		for _, t := range open.Trades {
-			if in := &t.Instruction; isKnownByAnothersRef(in, signer.Member) {
+			if in := &t.Instruction; in.IsKnownByAnothersRef(signer.Member) {
 				found[in.Ref] = t
 			}
 		}
@@ -83,21 +83,22 @@ func (j judge) void(ctx context.Context, r *receipt.Receipt) error {
 	case in.Sender() != j.signer.Member && !r.Outcome.Ended():
 		return fmt.Errorf("%w: the %v that you cosigned under the ref is %q. To cancel or hold it, give --target %s --target-sender %d",
 			errNotVoided, in.Kind, r.Outcome.String(), printable(in.Ref), in.Sender())
-	case in.Kind != instruction.Void && (r.Outcome != instruction.Cancelled && r.Outcome != instruction.Returned || mayHaveMoved(r)):
+	case in.Kind != instruction.Void && (r.Outcome != instruction.Cancelled && r.Outcome != instruction.Returned || r.MayHaveMoved()):
 		return fmt.Errorf("%w: a %v has used the ref, and is %q%s", errNotVoided, in.Kind, r.Outcome.String(), settledPart(r))
 	}
-	err := j.checkNotCosigned(in.RefOf(j.signer.Member), instruction.Cancel)
-	if err == nil || errors.Is(err, errWithheld) && in.Kind != instruction.Void {
+	isRuledOut, err := j.client.StopJoint(ctx, j.signer, r)
+	if err != nil {
+		return fmt.Errorf("your own ref is void, but what you may have signed together with another sender of it is not: %w", err)
+	}
+	j.meansOwnRefs = j.meansOwnRefs || isRuledOut
+	err = j.checkNotCosigned(in.RefOf(j.signer.Member), instruction.Cancel)
+	if err == nil || errors.Is(err, client.ErrSomeAccounts) && in.Kind != instruction.Void {
 		err = j.olderCosignatures()
 	}
 	if err != nil {
 		return fmt.Errorf("your own ref is void, but %w", err)
 	}
 	return nil
-}
-
-func mayHaveMoved(r *receipt.Receipt) bool {
-	return r.Outcome == instruction.Settled || r.Progress.Closing || r.Progress.Total != (instruction.Movement{}) || r.Instruction.MayHaveSwept(r.Outcome)
 }
 
 // checkNotCosigned fails if the member may mean another's trade by a ref, unless that has ended as a Cancel or a Release
@@ -116,10 +117,10 @@ func (j judge) checkNotCosigned(ref string, request instruction.Kind) error {
 	}
 	endings, err := j.ended() // This comes second, so that it has a trade that ends meanwhile.
 	for _, r := range endings[ref] {
-		if !isSignedTogether(&r.Instruction, j.signer.Member) { // The member has its own ref for this one.
+		if r.Instruction.RefOf(j.signer.Member) != "" { // The member has its own ref for this one.
 			continue
 		}
-		if request == instruction.Cancel && mayHaveMoved(r) || request == instruction.Release && r.Outcome != instruction.Settled {
+		if request == instruction.Cancel && (r.MayHaveMoved() || !r.Outcome.Ended()) || request == instruction.Release && r.Outcome != instruction.Settled {
 			return fmt.Errorf("member %d's %v of that ref, which you have cosigned, is %q%s", r.Instruction.Sender(), r.Instruction.Kind, r.Outcome.String(), settledPart(r))
 		}
 	}
@@ -141,7 +142,10 @@ func (j judge) repeat(ctx context.Context, refusal *receipt.Receipt) (*receipt.R
 	request := &refusal.Instruction
 	sender, ref := request.TargetName()
 	if request.TargetSender == nil {
-		if err := j.checkNotCosigned(ref, request.Kind); err != nil && !errors.Is(err, errWithheld) {
+		if !j.meansOwnRefs {
+			j.meansOwnRefs, _ = j.client.RuleOutJoint(ctx, j.signer, ref) // If that fails, the history is searched.
+		}
+		if err := j.checkNotCosigned(ref, request.Kind); err != nil && !errors.Is(err, client.ErrSomeAccounts) {
 			return nil, fmt.Errorf("%w. If you mean your own, status shows what became of that", err)
 		}
 	}

@@ -18,7 +18,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api/apitest"
 	"github.com/tidewater-clearing/tidewater/internal/testkit"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
-	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 func TestNoCommandTakesAMembersOwnRefForAnOpenTradeThatItHasCosigned(t *testing.T) {
@@ -90,10 +89,13 @@ func openPruningDesk(t *testing.T, commands ...string) func(line, printed, failu
 }
 
 func TestVoidNeedsNoArchive(t *testing.T) {
-	if openbug.Fails(t, 1588, "own-refs") {
-		return
-	}
-	openPruningDesk(t)("void --key 2.key --ref T-2", "outcome cancelled", "")
+	expect := openPruningDesk(t)
+	expect("void --key 2.key --ref T-2", "outcome cancelled", "")
+	expect("pay --key 2.key --from 2/0 --to 1/0 --currency USD --amount 1 --hold --no-wait --ref W-1", "on hold", "")
+	expect("cancel --key 2.key --target W-1", "is cancelled", "")
+	expect("cancel --key 2.key --target W-1", "outcome cancelled", "")
+	clitest.WriteText(t, ".", "void.csv", "ref,kind\nT-3,VOID\nW-1,VOID\n")
+	expect("submit void.csv --key 2.key", "2 settled", "")
 }
 
 func TestAVoidOfOwnRefsNeedsNoArchive(t *testing.T) {
@@ -120,7 +122,7 @@ func TestVoidKnowsOfACosignedTradeBehindManyOutcomes(t *testing.T) {
 	expect(fundBuyer, "outcome settled", "")
 	expect("transfer --key 1.key --key 2.key "+smallSale, "outcome settled", "")
 	lines := "ref,kind,sender\n"
-	for i := range 2 * firstSpan {
+	for i := range 2048 {
 		lines += fmt.Sprintf("G-%04d,VOID,2\n", i)
 	}
 	must.Succeed(t, os.WriteFile("voids.csv", []byte(lines), 0o600))
@@ -171,9 +173,6 @@ func TestEachQuestionAboutAFileOfVoidsHasItsOwnTime(t *testing.T) {
 }
 
 func TestTheClientsVoidKnowsOfASettledTradeThatItsKeyHasSigned(t *testing.T) {
-	if openbug.Fails(t, 1460, "Void has the receipt of a VOID") {
-		return
-	}
 	chain, expect := openDesk(t)
 	expect(fundBuyer, "outcome settled", "")
 	expect("transfer --key 1.key --key 2.key "+smallSale, "outcome settled", "")
@@ -186,19 +185,41 @@ func TestTheClientsVoidKnowsOfASettledTradeThatItsKeyHasSigned(t *testing.T) {
 	if r, err := c.Void(t.Context(), ledgertest.Signer(2, 0), "T-1"); err == nil && r.Instruction.Kind == instruction.Void {
 		t.Error("Void has the receipt of a VOID")
 	}
+	const joint, own = "transfer --key 1.key --key 2.key " + smallSale, "pay --key 2.key --from 2/0 --to 1/0 --currency USD --amount 1 --hold --no-wait"
+	expect(joint+" --ref open --hold --no-wait", "on hold", "")
+	expect(joint+" --ref refused --quantity 9999999999", "short of", "refused")
+	expect(joint+" --ref both", "outcome settled", "")
+	expect(own+" --ref both", "on hold", "")
+	expect("cancel --key 2.key --target both", "is cancelled", "")
+	for ref, want := range map[string]string{"T-1": "DVP settled", "open": "DVP on hold", "refused": "VOID not permitted", "both": "DVP settled", "new": "VOID cancelled"} {
+		if r := must.Get(c.Void(t.Context(), ledgertest.Signer(2, 0), ref)); fmt.Sprint(r.Instruction.Kind, " ", r.Outcome) != want {
+			t.Errorf("the void of %s gives a %v that is %v", ref, r.Instruction.Kind, r.Outcome)
+		}
+	}
+	expect("void --key 2.key --ref refused", "outcome not permitted", "")
 }
 
 // A relay that holds such an instruction can submit it later, just as this does.
 func TestAVoidStopsWhatItsKeyHasSignedTogetherWithTheSender(t *testing.T) {
-	if openbug.Fails(t, 1460, "has settled after the void") {
-		return
-	}
 	_, expect := openDesk(t)
 	expect(fundBuyer, "outcome settled", "")
 	expect("void --key 2.key --ref T-1", "outcome cancelled", "")
 	if _, err := runLine(t.Context(), "transfer --key 1.key --key 2.key "+smallSale); err == nil {
 		t.Error("it has settled after the void")
 	}
+}
+
+func TestAVoidOfAUsedRefStopsWhatItsKeyHasSignedTogetherWithTheSender(t *testing.T) {
+	_, expect := openDesk(t)
+	expect(fundBuyer, "outcome settled", "")
+	for _, ref := range []string{"T-1", "T-2"} {
+		expect("pay --key 2.key --from 2/0 --to 1/0 --currency USD --amount 1 --hold --no-wait --ref "+ref, "on hold", "")
+		expect("cancel --key 2.key --target "+ref, "is cancelled", "")
+	}
+	expect("void --key 2.key --ref T-1", "outcome cancelled", "")
+	expect("transfer --key 1.key --key 2.key "+smallSale, "outcome cancelled", "cancelled")
+	expect("cancel --key 2.key --target T-2", "outcome cancelled", "")
+	expect("transfer --key 1.key --key 2.key "+smallSale+" --ref T-2", "outcome settled", "")
 }
 
 func TestALimitedUserActsOnAJointTradeWhateverItsOtherAccountsDo(t *testing.T) {
@@ -223,7 +244,7 @@ func TestARepeatedCancelOfAnOwnTargetNeedsNoArchive(t *testing.T) {
 	const pay = "pay --key 2.key --from 2/0 --to 1/0 --currency USD --amount 1 --hold --no-wait --ref "
 	expect(pay+"W-1", "on hold", "")
 	expect("cancel --key 2.key --target W-1", "is cancelled", "")
-	expect("cancel --key 2.key --target W-1", "", "--target-sender 2")
+	expect("cancel --key 2.key --target T-1", "", "--target-sender 2")
 	expect("cancel --key 2.key --target W-1 --target-sender 2", "outcome cancelled", "")
 	expect(pay+"W-2", "on hold", "")
 	for range 2 {
@@ -245,7 +266,13 @@ func TestAVoidLineIsJudgedForItsOwnSender(t *testing.T) {
 }
 
 func TestALimitedUsersVoidPassesNoTradeThatIsWithheldFromHer(t *testing.T) {
-	_, expect := openDesk(t)
+	for _, version := range []genesis.Version{genesis.Version4, genesis.NewestVersion} {
+		checkLimitedUsersVoid(t, version)
+	}
+}
+
+func checkLimitedUsersVoid(t *testing.T, version genesis.Version) {
+	_, expect := openDesk(t, func(file *genesis.File) { file.Version = version })
 	expect(fundBuyer, "outcome settled", "")
 	expect("open --key 2.key --ref O-1 --account 2/OTHER", "outcome settled", "")
 	expect("user add --key 2.key --ref U --name dora --role instruct --unlimited --accounts OTHER --prefix T --public-key "+expect("keygen user --plain --member 2 --out dora.key", "", ""), "settled", "")
@@ -259,6 +286,17 @@ func TestALimitedUsersVoidPassesNoTradeThatIsWithheldFromHer(t *testing.T) {
 			t.Errorf("%s has status %d: %v", line, cli.StatusOf(err), err)
 		}
 	}
-	expect("void --ref T-2 --key dora.key", "", "only some accounts") // So the failure doesn't show her which refs have trades.
+	if version == genesis.Version4 {
+		expect("void --ref T-2 --key dora.key", "", "only some accounts") // So the failure doesn't show her which refs have trades.
+	} else {
+		expect("void --ref T-2 --key dora.key", "outcome cancelled", "")
+	}
 	expect("void --ref T-2 --key dora.key --own-refs", "outcome cancelled", "")
+}
+
+func TestAHoldMayNameItsOwnMemberAsTheTargetsSender(t *testing.T) {
+	_, expect := openDesk(t)
+	expect(fundBuyer, "outcome settled", "")
+	expect("pay --key 2.key --from 2/0 --to 1/0 --currency USD --amount 1 --hold --no-wait --ref W-1", "on hold", "")
+	expect("hold --key 2.key --target W-1 --target-sender 2", "has been put on hold", "")
 }

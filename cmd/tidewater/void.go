@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tidewater-clearing/tidewater/client"
+	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/cli"
 )
 
@@ -31,11 +32,12 @@ receipt can't show. It also ends an instruction that awaits approval.
 To stop a trade that is open, use cancel. For the draft of an amendment, it withdraws your approval
 of that draft, and of any earlier one.
 
-If your key has signed together with the sender's, the trade has the sender's ref, and only the
-sender can void that. This then fails if that trade is open, or if your history shows that it has
-moved anything. If it can't read your whole history, for lack of an archive or of time, the status
-is 3. So it is if the ref was unused, and part of that history is withheld from your key.
---own-refs leaves that search out.
+If your key has signed together with the sender's, void the sender's ref. That trade can then no
+longer enter the ledger, and this fails if it is open or has moved anything. If the ledger can't
+rule such a trade out, your history is searched. The status is 3 if that lacks an archive or the
+time, or if part of it is withheld from your key. --own-refs leaves the search out. A network that
+began before protocol version 5 always needs it, and before that version only the sender can stop
+such a trade.
 
 To withdraw your signature from another member's draft, void the ref that you gave to cosign. Before
 protocol version 4 a cosigner has no ref, so until a day after that upgrade this says so, and fails.
@@ -58,7 +60,7 @@ func (v *voiding) void(command *cobra.Command) error {
 		return err
 	}
 	return v.run(command, func(ctx context.Context, c *client.Client) error {
-		r, err := c.Void(ctx, signer, v.ref)
+		r, err := c.VoidOwn(ctx, signer, v.ref)
 		if client.IsUndecided(err) {
 			return undecided(v.ref, fmt.Errorf("the ref may not be void, so run the same command again: %s", printable(err.Error())))
 		} else if err != nil {
@@ -69,6 +71,9 @@ func (v *voiding) void(command *cobra.Command) error {
 		verdict := j.void(ctx, r)
 		if verdict != nil && !errors.Is(verdict, errNotVoided) { // To print its "cancelled" would mislead.
 			return errors.Join(verdict, saveJSON(v.receipt, r))
+		}
+		if verdict == nil && r.Outcome == instruction.NotPermitted {
+			command.PrintErrln("The ref is void. This outcome only says that you may have signed another member's instruction of that ref, and none has moved anything.")
 		}
 		return errors.Join(v.show(command, c, r), verdict)
 	})

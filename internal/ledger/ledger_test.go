@@ -129,6 +129,13 @@ func TestAgreesWithNaiveLedgerOnCosignersRefs(t *testing.T) {
 	t.Run("users", func(t *testing.T) { runTrialsWith(t, state.StandardLimits, parameters, withCosignerRefs, withUsers) })
 }
 
+func TestAgreesWithNaiveLedgerOnJointSignatures(t *testing.T) {
+	parameters := genesis.DefaultParameters()
+	parameters.RefsKept = 64
+	withStandIns := func(s *ledgertest.Source) { s.Unordered, s.StandIns = true, true }
+	runTrialsWith(t, state.StandardLimits, parameters, withStandIns, withUsers)
+}
+
 // Every founder starts with 15 positions, and there is room for one more member and one more asset.
 var tightLimits = Limits{Members: ledgertest.Founders + 1, Assets: 4, AssetsMade: 1, Accounts: 6, Positions: 16, Unsolicited: 15, KeyVersions: 3, Open: 2, Unagreed: 2, Payouts: 3, Owed: state.StandardLimits.Owed, Work: state.StandardLimits.Work,
 	Window: state.StandardLimits.Window, Misses: 2, Places: 2, Budget: math.MaxInt}

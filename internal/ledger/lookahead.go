@@ -35,7 +35,9 @@ func (x *execution) executeAll() {
 		}
 		if p := ahead.at(i + 3*stepsApart); has(i + 3*stepsApart) {
 			x.Aim(p)
-			x.refs.Prefetch(p.Name())
+			if x.refs.Prefetch(p.Name()); p.IsJoint(1) {
+				x.refs.PrefetchJoint(p.JointName(1))
+			}
 		}
 		if has(i + 2*stepsApart) {
 			x.trading.Resolve(ahead.at(i + 2*stepsApart))

@@ -4,6 +4,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/refs"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/rule"
 )
 
 // A desk may send an instruction any number of times, through any relays, and it must be carried out at most once. So
@@ -41,11 +43,14 @@ func (x *execution) execute(p *state.Prepared, index int) {
 	leaf := Leaf{Body: x.block.Bodies[index], Source: int32(index)}
 	x.Source = leaf.Source
 	switch {
+	case p.Kind.IsOperation() && rule.AnOperationIsDoneOnce.HoldsIn(x.Protocol) && !x.refs.NoteOperation(p.Instruction):
+		leaf.Outcome = instruction.Repeated
+	case p.Kind == instruction.Void:
+		leaf.Outcome = x.void(p)
 	case x.block.Time > p.Expiry:
 		leaf.Outcome = instruction.Expired
-	case p.Kind == instruction.Void:
+	case len(p.Signatures) > 1 && !x.takeJointSignatures(p):
 		leaf.Outcome = instruction.Cancelled
-		x.amending.NoteVoid(&p.Instruction)
 	case p.Kind == instruction.Reserve:
 		leaf.Outcome = x.reserveRef(p)
 	default:
@@ -68,9 +73,60 @@ func (x *execution) useCosignerRefs(in *instruction.Instruction) {
 	}
 }
 
+// void stops its member's joint signatures even if it has expired, since no other Void can have its ref.
+func (x *execution) void(p *state.Prepared) instruction.Outcome {
+	coversJoint := rule.AVoidCoversJointSignatures.HoldsIn(x.Protocol)
+	if coversJoint {
+		x.refs.NoteVoid(p.Name())
+	}
+	if x.block.Time > p.Expiry {
+		return instruction.Expired
+	}
+	x.amending.NoteVoid(&p.Instruction)
+	if _, isDraft := epoch.SerialOfDraft(p.Ref); coversJoint && !isDraft && x.refs.MayBeJoint(p.Name()) {
+		return instruction.NotPermitted
+	}
+	return instruction.Cancelled
+}
+
+// standInForVoid is for a Reserve: see instruction.UntilStopsJoint.
+func (x *execution) standInForVoid(p *state.Prepared, target refs.Name) instruction.Outcome {
+	if !x.users.MayUse(&p.Instruction, target.Ref, x.block.Time) {
+		return instruction.NotPermitted
+	}
+	if p.Until == instruction.UntilStopsJoint {
+		x.refs.NoteVoid(target)
+	}
+	if x.refs.MayBeJoint(target) {
+		return instruction.NotPermitted
+	}
+	return instruction.Settled
+}
+
+// takeJointSignatures notes the sender's ref for each cosigner that has none of its own, unless one of them has voided it.
+func (x *execution) takeJointSignatures(p *state.Prepared) bool {
+	if !rule.AVoidCoversJointSignatures.HoldsIn(x.Protocol) {
+		return true
+	}
+	tolerance := x.amendments.Epoch.Parameters.ClockTolerance.Duration().Milliseconds()
+	for i := 1; i < len(p.Signatures); i++ {
+		if p.IsJoint(i) && x.refs.IsVoided(p.JointName(i), p.Signatures[i].SignedAt-tolerance) {
+			return false
+		}
+	}
+	for i := 1; i < len(p.Signatures); i++ {
+		if p.IsJoint(i) {
+			x.refs.NoteJoint(p.JointName(i))
+		}
+	}
+	return true
+}
+
 // reserveRef settles whether or not the target has been used, since that is only its sender's business.
 func (x *execution) reserveRef(p *state.Prepared) instruction.Outcome {
 	switch target := refs.NameOf(p.TargetName()); {
+	case p.Until <= instruction.UntilAsksJoint && target.Sender == p.By && rule.AVoidCoversJointSignatures.HoldsIn(x.Protocol):
+		return x.standInForVoid(p, target)
 	case x.Members.Find(target.Sender) == nil:
 		return instruction.UnknownMember
 	case !x.refs.Reserve(p.By, target, p.Until, x.openUnder(target.Key) != nil):

@@ -96,9 +96,6 @@ func TestATradeMayComeAfterOneThatSettledLongAgo(t *testing.T) {
 }
 
 func TestALinkedTradeWithinOneCashAccountNeedsItsCover(t *testing.T) {
-	if openbug.Fails(t, 1561, `with its link it has had "settled`) {
-		return
-	}
 	const sale = "sale DVP 0>0/client bond=1 EUR=9000000000_00 wait"
 	fate := func(lines string) string {
 		s := newScript(t, math.MaxInt)
@@ -110,5 +107,8 @@ func TestALinkedTradeWithinOneCashAccountNeedsItsCover(t *testing.T) {
 		t.Errorf("even alone it has had %q", alone)
 	} else if linked != "" {
 		t.Errorf("alone it waits for cash, but with its link it has had %q", linked)
+	}
+	if covered := fate("sale DVP 0>0/client bond=1 EUR=1500_00 wait with=cover\ncover PAY 0>2 EUR=1 wait with=sale\nin PAY 3>0 EUR=600_00 due=2s wait"); !strings.HasPrefix(covered, "settled") {
+		t.Errorf("once its cash has come it has had %q", covered)
 	}
 }

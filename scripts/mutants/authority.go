@@ -42,7 +42,7 @@ var authorityMutants = []mutant{
 		`x.withPresentKeys(e), member`, `e, member`, []string{ledger}},
 	{"authority: void passes over a repo's opening", "cmd/tidewater/verdict.go",
 		`case r.Progress.Closing:`, `case false:`, []string{"cmd/tidewater"}},
-	{"authority: void passes over a cosigned trade", "cmd/tidewater/signed_together.go",
+	{"authority: void passes over a cosigned trade", "instruction/cosigner_refs.go",
 		`&& in.IsSignedBy(member)`, `&& false`, []string{"cmd/tidewater"}},
 	{"authority: replace-key takes its first step for granted", "cmd/tidewater/replace.go",
 		`if r.operatorOnly {`, `if false {`, []string{"cmd/tidewater"}},

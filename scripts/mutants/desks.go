@@ -28,6 +28,14 @@ var deskMutants = []mutant{
 		`err == nil && page.equals(offer)`, `err == nil`, []string{client}},
 	{"desk: a listing that is being read expires", ledger + "/listed_registries.go",
 		`l.byMember[member][at].readAt = final`, ``, []string{ledger}},
+	{"desk: a void doesn't stop a joint signature", ledger + "/once.go",
+		`x.refs.NoteVoid(p.Name())`, ``, []string{ledger}},
+	{"desk: a forgotten joint ref passes for new", ledger + "/refs/shelves.go",
+		`s.keys.has(name.Key) || s.mayHaveForgotten(name)
+`, `s.keys.has(name.Key)
+`, []string{ledger + "/refs"}},
+	{"desk: an operation's sender makes it new", ledger + "/refs/shelves.go",
+		`in.By = 0`, ``, []string{"cmd/tidewater"}},
 	{"desk: a cosigner's ref is left unused", ledger + "/once.go",
 		`x.useCosignerRefs(&p.Instruction)`, ``, []string{ledger}},
 	{"desk: a cosigner's void ref is used again", ledger + "/once.go",
@@ -108,7 +116,7 @@ var deskMutants = []mutant{
 		`{"after", in.Schedule.After}, `, ``, []string{"cmd/tidewater"}},
 	{"desk: a file with an undecided line fails as if it were refused", "cmd/tidewater/submit.go",
 		`if t.Unknown > 0 {`, `if false {`, []string{"cmd/tidewater"}},
-	{"desk: void takes a cancelled sweep to have moved nothing", "cmd/tidewater/verdict.go",
+	{"desk: void takes a cancelled sweep to have moved nothing", "receipt/receipt.go",
 		` || r.Instruction.MayHaveSwept(r.Outcome)`, ``, []string{"cmd/tidewater"}},
 	{"desk: a feed passes over what a migration gave up", "client/feed.go",
 		`!request.AllowGivenUp && `, `false && `, []string{client}},

@@ -645,7 +645,7 @@ var mutants = []mutant{
 	{"a retry within unfinalized blocks settles again", ledger + "/refs.go",
 		`case r.isUsed(name):`, `case false:`, []string{ledger}},
 	{"an instruction expires a millisecond early", ledger + "/once.go",
-		`x.block.Time > p.Expiry`, `x.block.Time >= p.Expiry`, []string{ledger}},
+		`case x.block.Time > p.Expiry`, `case x.block.Time >= p.Expiry`, []string{ledger}},
 	{"an instruction whose ref is forgotten settles again", ledger + "/refs.go",
 		`case checked < r.refs.Bar(name):`, `case false:`, []string{ledger}},
 	{"a buyer may overdraw its cash by one", ledger + "/state/settle.go",

@@ -51,7 +51,7 @@ func (a Answer) awaitsTurn() bool {
 }
 
 // reconsider takes a line's error, and looks for the receipt that answers it all the same: that of a first use which the
-// same words gave, or for a VOID the answer of Client.Void.
+// same words gave, or for a VOID the answer of Client.VoidOwn.
 func (o Options) reconsider(ctx context.Context, c *client.Client, line *Line, answer Answer) Answer {
 	if answer.Err == nil {
 		return answer
@@ -65,7 +65,7 @@ func (o Options) reconsider(ctx context.Context, c *client.Client, line *Line, a
 	case isUsed && used.First.Outcome != instruction.AwaitingApproval:
 		answer.Receipt, answer.Err = used.First, nil
 	case isUsed || isRejected && rejection.Reason == instruction.SignerNotPermitted:
-		answer.Receipt, answer.Err = c.Void(ctx, line.signers[0], line.Instruction.Ref)
+		answer.Receipt, answer.Err = c.VoidOwn(ctx, line.signers[0], line.Instruction.Ref)
 	}
 	return answer
 }

@@ -365,6 +365,11 @@ func (r *renewer) renew(trades []client.OpenTrade, kept *keptChain) Renewal {
 			advise(adviceMayMove)
 		}
 	}
+	for i, line := range renewal.Lines {
+		if line.Target != "" && voided[line.Ref] { // Only one of the two lines could use it.
+			renewal.Lines[i].Ref = ""
+		}
+	}
 	renewal.Cautions = slices.Compact(renewal.Cautions)
 	return renewal
 }

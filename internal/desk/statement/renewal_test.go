@@ -345,3 +345,21 @@ func TestARenewalNamesNoRefTwice(t *testing.T) {
 		t.Errorf("the renewal is %+v", r)
 	}
 }
+
+// A request to cancel has ended with its trade, and the kept chain has that trade open.
+func TestARenewalsRequestHasNoRefThatItVoids(t *testing.T) {
+	trade := delivery("T", instruction.Account{Member: 1, ID: "A"}, instruction.Account{Member: 2, ID: "A"}, 1)
+	cancel := instruction.Instruction{Kind: instruction.Cancel, Ref: "C", By: 1, Target: "T"}
+	var records []*Loss
+	for i, claim := range []receipt.Claim{{Instruction: cancel, Outcome: instruction.CancellationRequested},
+		{Instruction: trade, Outcome: instruction.Lapsed}, {Instruction: cancel, Outcome: instruction.NothingToCancel}} {
+		claim.Time = uint64(i + 1)
+		records = append(records, &Loss{claim: &claim})
+	}
+	open := make([]client.OpenTrade, 1)
+	open[0].Instruction = trade
+	r := newRenewer(1, records).renew(open, &keptChain{})
+	if !slices.Contains(r.Lines, RenewalLine{Kind: "VOID", Ref: "C"}) || !slices.Contains(r.Lines, RenewalLine{Kind: "CANCEL", Target: "T"}) {
+		t.Errorf("the renewal is %+v", r)
+	}
+}

@@ -95,6 +95,8 @@ type Source struct {
 	Unordered bool
 	// CosignerRefs has cosigners sign under refs of their own, or at other times than their senders. It needs Unordered.
 	CosignerRefs bool
+	// StandIns has some reservations stand in for a Void. It needs Unordered.
+	StandIns bool
 	// Staff, if not nil, adds users. Set it afresh for each block, and Height too.
 	Staff *Staff
 	// Height, if not 0, is that of the block. Unordered then draws values of Checked near it, true or not.

@@ -16,6 +16,9 @@ func (s *Source) unordered(in instruction.Instruction, now int64) instruction.In
 		if other := s.member(); other != sender {
 			in.TargetSender = &other
 		}
+		if s.StandIns && s.IntN(2) == 0 {
+			in.TargetSender, in.Until = nil, pick(s, []int64{instruction.UntilStopsJoint, instruction.UntilAsksJoint})
+		}
 	case 3, 4, 5:
 		in.Ref = s.oddRef()
 	}

@@ -256,10 +256,23 @@ func netDebit(group []*trade, at position) *big.Int {
 	return debit
 }
 
+// coverFor returns what a position must hold: its net debit, and the largest leg that stays within it and is not covered as it is.
+func (n *Ledger) coverFor(group []*trade, at position) *big.Int {
+	var inner uint64
+	for _, t := range group {
+		for _, leg := range t.legs() {
+			if leg.from == at && leg.to == at && n.positions[at] < leg.quantity && rule.LinksCoverInnerLegs.HoldsIn(n.protocol) {
+				inner = max(inner, leg.quantity)
+			}
+		}
+	}
+	return new(big.Int).Add(netDebit(group, at), new(big.Int).SetUint64(inner))
+}
+
 func (n *Ledger) carrierOf(group []*trade, isWanted func(at position, debit *big.Int) bool) *carrier {
 	for _, t := range group {
 		for i, leg := range t.legs() {
-			if debit := netDebit(group, leg.from); leg.quantity > 0 && isWanted(leg.from, debit) {
+			if debit := n.coverFor(group, leg.from); leg.quantity > 0 && isWanted(leg.from, debit) {
 				lacking := []instruction.Outcome{instruction.AwaitingSecurities, instruction.AwaitingCash}[i]
 				return &carrier{t, lacking, lacking, debit.Uint64()}
 			}

@@ -4,16 +4,23 @@ import (
 	"maps"
 	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/rule"
 )
 
 // refs is what is remembered of past instructions.
 type refs struct {
-	height       uint64
-	used         int
-	senders      map[uint64]pages
+	height  uint64
+	used    int
+	senders map[uint64]pages
+	// joint has the other senders' refs that each member has signed together with them, and voided those of its Voids.
+	joint, voided map[uint64]pages
+	// operations are the terms of all that the operators have sent, without their senders.
+	operations   []string
 	reservations []reservation
 }
 
@@ -61,16 +68,34 @@ func (n name) shared() name {
 
 // after returns what is remembered when a block of that time begins.
 func (r refs) after(now int64, parameters genesis.Parameters, members int) refs {
-	r.height, r.senders = r.height+1, maps.Collect(maps.All(r.senders))
+	r.height++
 	r.reservations = slices.DeleteFunc(slices.Clone(r.reservations), func(one reservation) bool { return one.until < now })
 	kept := int(parameters.RefsKept)
-	for sender, p := range r.senders {
-		for len(p.full) > 0 && r.used-p.full[0].used >= kept && len(refsIn(p.full[1:])) >= kept/members {
-			p.forgotten, p.horizon, p.full = slices.Concat(p.forgotten, p.full[0].refs), p.full[0].height, p.full[1:]
+	for _, all := range []*map[uint64]pages{&r.senders, &r.joint, &r.voided} {
+		*all = maps.Collect(maps.All(*all))
+		for sender, p := range *all {
+			for len(p.full) > 0 && r.used-p.full[0].used >= kept && len(refsIn(p.full[1:])) >= kept/members {
+				p.forgotten, p.horizon, p.full = slices.Concat(p.forgotten, p.full[0].refs), p.full[0].height, p.full[1:]
+			}
+			(*all)[sender] = p
 		}
-		r.senders[sender] = p
 	}
 	return r
+}
+
+func (p pages) has(ref string) bool {
+	return slices.Contains(p.newest, ref) || slices.ContainsFunc(p.full, func(one page) bool { return slices.Contains(one.refs, ref) })
+}
+
+// with returns the pages with a ref, if they lack it. A page that it fills notes height and used.
+func (p pages) with(ref string, height uint64, used int, parameters genesis.Parameters) pages {
+	if p.has(ref) {
+		return p
+	}
+	if p.newest = append(slices.Clip(p.newest), ref); len(p.newest) >= int(min(parameters.RefsKept/64, 1024)) {
+		p.full, p.newest = append(slices.Clip(p.full), page{p.newest, height, used}), nil
+	}
+	return p
 }
 
 func refsIn(pages []page) (all []string) {
@@ -121,19 +146,14 @@ func (r *refs) bar(ref name) (bar uint64) {
 }
 
 func (n *Ledger) isUsed(ref name) bool {
-	p, text := n.refs.senders[ref.shared().member], ref.shared().ref
-	return slices.Contains(p.newest, text) || slices.ContainsFunc(p.full, func(one page) bool { return slices.Contains(one.refs, text) }) ||
+	return n.refs.senders[ref.shared().member].has(ref.shared().ref) ||
 		slices.ContainsFunc(n.openInstructions(), func(open instruction.Instruction) bool { return nameOf(open) == ref }) ||
 		slices.ContainsFunc(n.Waiting, func(w Waiter) bool { return nameOf(w.Instruction) == ref })
 }
 
 func (r *refs) use(ref name, parameters genesis.Parameters) {
-	p := r.senders[ref.shared().member]
-	p.newest, r.used = append(slices.Clip(p.newest), ref.shared().ref), r.used+1
-	if len(p.newest) >= int(min(parameters.RefsKept/64, 1024)) {
-		p.full, p.newest = append(slices.Clip(p.full), page{p.newest, r.height, r.used}), nil
-	}
-	r.senders[ref.shared().member] = p
+	r.used++
+	r.senders[ref.shared().member] = r.senders[ref.shared().member].with(ref.shared().ref, r.height, r.used, parameters)
 	for i := range r.reservations {
 		r.reservations[i].dead = r.reservations[i].dead || r.reservations[i].target == ref
 	}
@@ -160,12 +180,19 @@ func (n *Ledger) take(in instruction.Instruction, now int64) {
 	if w := n.voucherFor(in); w != nil {
 		w.tried = append(slices.Clip(w.tried), signersOf(in)[0])
 	}
+	if in.Kind == instruction.Void && rule.AVoidCoversJointSignatures.HoldsIn(n.protocol) {
+		n.noteVoid(nameOf(in), now)
+	}
 	switch {
+	case n.repeatsOperation(in):
+		n.addLeaf(in, instruction.Repeated)
 	case now > in.Expiry:
 		n.addLeaf(in, instruction.Expired)
 	case in.Kind == instruction.Void:
-		n.addLeaf(in, instruction.Cancelled)
+		n.addLeaf(in, n.outcomeOfVoid(in))
 		n.voidDraft(in, now)
+	case !n.signJointly(in):
+		n.addLeaf(in, instruction.Cancelled)
 	case in.Kind == instruction.Reserve:
 		n.addLeaf(in, n.reserveRef(in, now))
 	default:
@@ -173,6 +200,50 @@ func (n *Ledger) take(in instruction.Instruction, now int64) {
 		return
 	}
 	n.giveNotice(in, false)
+}
+
+// repeatsOperation also notes an operation that is new.
+func (n *Ledger) repeatsOperation(in instruction.Instruction) bool {
+	if !in.Kind.IsOperation() || !rule.AnOperationIsDoneOnce.HoldsIn(n.protocol) {
+		return false
+	}
+	in.By = 0
+	terms, earlier := string(in.AppendTerms(nil)), n.refs.operations
+	n.refs.operations = append(slices.Clip(earlier), terms)
+	return slices.Contains(earlier, terms)
+}
+
+func (n *Ledger) noteVoid(of name, now int64) {
+	n.refs.voided[of.member] = n.refs.voided[of.member].with(of.ref, uint64(max(now, 1)), n.refs.used, n.Amendments.Epoch.Parameters)
+}
+
+func (n *Ledger) mayBeJoint(of name) bool {
+	p := n.refs.joint[of.member]
+	return p.has(of.ref) || p.horizon > 0 && p.mayBeForgotten(of.ref)
+}
+
+func (n *Ledger) outcomeOfVoid(in instruction.Instruction) instruction.Outcome {
+	if _, isDraft := epoch.SerialOfDraft(in.Ref); !isDraft && n.mayBeJoint(nameOf(in)) {
+		return instruction.NotPermitted
+	}
+	return instruction.Cancelled
+}
+
+// signJointly notes the cosigners that have no ref. It reports false instead if one may have voided the sender's since it signed.
+func (n *Ledger) signJointly(in instruction.Instruction) bool {
+	parameters := n.Amendments.Epoch.Parameters
+	joint := slices.DeleteFunc(slices.Clone(in.Signatures[1:]), func(s instruction.Signature) bool {
+		return s.Ref != "" || !rule.AVoidCoversJointSignatures.HoldsIn(n.protocol)
+	})
+	for _, s := range joint {
+		if p := n.refs.voided[s.Member]; p.has(in.Ref) || p.horizon > 0 && p.mayBeForgotten(in.Ref) && s.SignedAt <= int64(p.horizon)+int64(parameters.ClockTolerance) {
+			return false
+		}
+	}
+	for _, s := range joint {
+		n.refs.joint[s.Member] = n.refs.joint[s.Member].with(in.Ref, n.refs.height, n.refs.used, parameters)
+	}
+	return true
 }
 
 // believed is the height that a claim stands for on this chain.
@@ -197,6 +268,17 @@ func (n *Ledger) countsAsCosignature(s instruction.Signature, in instruction.Ins
 
 func (n *Ledger) reserveRef(in instruction.Instruction, now int64) instruction.Outcome {
 	target := targetOf(in)
+	if in.Until <= instruction.UntilAsksJoint && target.member == in.By && rule.AVoidCoversJointSignatures.HoldsIn(n.protocol) {
+		sender := signersOf(in)[0]
+		isOwn := strings.HasPrefix(target.ref, n.users[sender].Prefix) || sender.hasMadeUp(target.ref)
+		if isOwn && in.Until == instruction.UntilStopsJoint {
+			n.noteVoid(target, now)
+		}
+		if !isOwn || n.mayBeJoint(target) {
+			return instruction.NotPermitted
+		}
+		return instruction.Settled
+	}
 	if _, known := n.Members[target.member]; !known {
 		return instruction.UnknownMember
 	}

@@ -292,8 +292,12 @@ func (p *problem) add(u unit) {
 	payer := first.terms().Sender()
 	switch {
 	case len(first.with) > 0:
+		legOf := p.leg
+		if rule.LinksCoverInnerLegs.HoldsIn(p.protocol) {
+			legOf = p.loneLeg
+		}
 		for _, t := range u {
-			added.Group = append(added.Group, netting.Trade{Securities: p.leg(t.legs()[0]), Cash: p.leg(t.legs()[1])})
+			added.Group = append(added.Group, netting.Trade{Securities: legOf(t.legs()[0]), Cash: legOf(t.legs()[1])})
 		}
 	case first.hasLinks():
 		added.Trade = netting.Trade{Securities: p.loneLeg(first.legs()[0]), Cash: p.loneLeg(first.legs()[1])}
@@ -348,7 +352,7 @@ func numberIn[T comparable](list *[]T, item T) int32 {
 	return int32(slices.Index(*list, item))
 }
 
-// settleTogether books a slice, or a group. Only in a slice must a leg within one position be covered.
+// settleTogether books a slice, or a group. Before version 5, only in a slice must a leg within one position be covered.
 func (n *Ledger) settleTogether(shares []share, isSlice bool) {
 	isNetted, after := false, map[position]*big.Int{}
 	move := func(at position, change *big.Int) {
@@ -357,7 +361,7 @@ func (n *Ledger) settleTogether(shares []share, isSlice bool) {
 	for _, s := range shares {
 		for _, leg := range s.legs() {
 			move(leg.from, big.NewInt(-int64(leg.quantity)))
-			isNetted = isNetted || after[leg.from].Sign() < 0 && (leg.from != leg.to || isSlice)
+			isNetted = isNetted || after[leg.from].Sign() < 0 && (leg.from != leg.to || isSlice || rule.LinksCoverInnerLegs.HoldsIn(n.protocol))
 			move(leg.to, big.NewInt(int64(leg.quantity)))
 		}
 	}

@@ -16,10 +16,13 @@ func (m *Memory) Parts() iter.Seq[[]byte] {
 		var buffer []byte
 		more := true
 		emit := func(part []byte) { buffer, more = part[:0], more && yield(part) }
-		emit(wire.AppendUvarints(buffer, m.used, m.reservations.made, uint64(len(m.senders)), uint64(m.reservations.all.Len())))
-		for _, id := range m.inOrder() {
-			s := m.senders[id]
-			emit(s.floors.append(s.stems.append(wire.AppendUvarints(buffer, id, s.horizon, s.keys.first, uint64(len(s.full))))))
+		emit(wire.AppendUvarints(buffer, m.used, m.reservations.made, uint64(m.places()), uint64(m.reservations.all.Len())))
+		for _, s := range m.inOrder() {
+			part := s.floors.append(s.stems.append(wire.AppendUvarints(buffer, s.id, s.horizon, s.keys.first, uint64(len(s.full)))))
+			if s.on != ownRefs {
+				part = append(part, byte(s.on))
+			}
+			emit(part)
 			for _, p := range append(slices.Clip(s.full), s.newest) {
 				emit(wire.AppendUvarints(p.tops.append(buffer), p.height, p.used, uint64(p.count)))
 			}
@@ -89,18 +92,26 @@ func (d *decoder) part(read func(*wire.Reader)) {
 func (d *decoder) sender() {
 	var s *sender
 	var id, first, full uint64
+	var on shelfNumber
 	d.part(func(r *wire.Reader) {
-		id = r.Uvarint()
-		if s = d.own(id); s.place != uint64(len(d.lists)) {
+		var read sender
+		id, read.horizon, first, full, read.stems, read.floors = r.Uvarint(), r.Uvarint(), r.Uvarint(), r.Uvarint(), readStems(r), readTops(r)
+		if r.Remaining() > 0 {
+			if on = shelfNumber(r.Byte()); on == ownRefs || on >= shelfCount {
+				r.Fail("no such shelf")
+				on = ownRefs
+			}
+		}
+		if s = d.ownOn(on, id); s.place != uint64(len(d.lists)) {
 			r.Fail("a sender is repeated")
 		}
-		s.horizon, first, full, s.stems, s.floors = r.Uvarint(), r.Uvarint(), r.Uvarint(), readStems(r), readTops(r)
+		s.horizon, s.stems, s.floors = read.horizon, read.stems, read.floors
 	})
 	end := first
 	for ; full > 0 && d.err == nil; full-- {
 		s.full = append(s.full, d.page(&end))
 	}
-	s.newest, s.keys = d.page(&end), d.earlier.find(id).keys.from(first)
+	s.newest, s.keys = d.page(&end), d.earlier.shelves[on].find(id).keys.from(first)
 	d.lists = append(d.lists, loadingList{&s.keys, s.keys.end, end})
 }
 

@@ -55,9 +55,14 @@ type Memory struct {
 	block Block
 	// used counts the refs that the network has ever used.
 	used         uint64
-	senders      map[uint64]*sender
-	ownsSenders  bool
+	shelves      [shelfCount]shelf
 	reservations reservations
+}
+
+// A shelf has one kind of every member's refs. Most are on the first, and shelves.go has the others.
+type shelf struct {
+	senders     map[uint64]*sender
+	ownsSenders bool
 	// owned is the sender that own returned last, and ownedID what it was given. An envelope's refs are all one sender's.
 	owned   *sender
 	ownedID uint64
@@ -84,17 +89,21 @@ type sender struct {
 type page struct {
 	count int
 	tops  tops
-	// height and used are the block's height, and the network's count of used refs, when the page filled.
+	// height and used are the block's height, and the network's count of used refs, when the page filled. On the shelf of
+	// voided refs, its time stands in for its height, and so in the horizon too.
 	height, used uint64
 }
 
 // Next returns the memory with which the next block begins. Heights must rise.
 func (m *Memory) Next(block Block) *Memory {
-	next := &Memory{block: block, used: m.used, senders: m.senders, reservations: m.reservations.fork()}
-	for id, s := range m.senders {
-		for next.mayForget(s) {
-			s = next.own(id)
-			s.forgetOldestPage()
+	next := &Memory{block: block, used: m.used, reservations: m.reservations.fork()}
+	for on := range shelfCount {
+		next.shelves[on].senders = m.shelves[on].senders
+		for id, s := range m.shelves[on].senders {
+			for next.mayForget(s) {
+				s = next.ownOn(on, id)
+				s.forgetOldestPage()
+			}
 		}
 	}
 	next.lapseReservations()
@@ -130,41 +139,54 @@ func accountOf(sender uint64) uint64 {
 
 var blankSender sender
 
-func (m *Memory) find(id uint64) *sender {
-	if m.owned != nil && m.ownedID == id {
-		return m.owned
+func (m *Memory) find(id uint64) *sender { return m.shelves[ownRefs].find(id) }
+
+func (h *shelf) find(id uint64) *sender {
+	if h.owned != nil && h.ownedID == id {
+		return h.owned
 	}
-	if s := m.senders[accountOf(id)]; s != nil {
+	if s := h.senders[accountOf(id)]; s != nil {
 		return s
 	}
 	return &blankSender
 }
 
 // own returns this block's own copy of a sender's memory, to be changed.
-func (m *Memory) own(id uint64) *sender {
-	s := m.find(id)
+func (m *Memory) own(id uint64) *sender { return m.ownOn(ownRefs, id) }
+
+func (m *Memory) ownOn(on shelfNumber, id uint64) *sender {
+	h := &m.shelves[on]
+	s := h.find(id)
 	if s.height != m.block.Height || s == &blankSender {
-		s = m.copy(id, s)
+		s = m.copy(h, id, s)
 	}
-	m.owned, m.ownedID = s, id
+	h.owned, h.ownedID = s, id
 	return s
 }
 
-func (m *Memory) copy(id uint64, s *sender) *sender {
-	if !m.ownsSenders {
-		m.senders, m.ownsSenders = maps.Clone(m.senders), true
+func (m *Memory) copy(h *shelf, id uint64, s *sender) *sender {
+	if !h.ownsSenders {
+		h.senders, h.ownsSenders = maps.Clone(h.senders), true
 	}
-	if m.senders == nil {
-		m.senders = map[uint64]*sender{}
+	if h.senders == nil {
+		h.senders = map[uint64]*sender{}
 	}
 	if s == &blankSender {
-		s = &sender{place: uint64(len(m.senders))}
+		s = &sender{place: uint64(m.places())}
 	} else {
 		s = new(*s)
 	}
 	s.height, s.newest.tops = m.block.Height, slices.Clone(s.newest.tops)
-	m.senders[accountOf(id)] = s
+	h.senders[accountOf(id)] = s
 	return s
+}
+
+// places counts the senders of all shelves.
+func (m *Memory) places() (count int) {
+	for i := range m.shelves {
+		count += len(m.shelves[i].senders)
+	}
+	return count
 }
 
 // Used returns how many refs the network has ever used.
@@ -177,16 +199,23 @@ func (m *Memory) Horizon(sender uint64) uint64 { return m.find(sender).horizon }
 func (m *Memory) Has(name Name) bool { return m.find(name.Sender).keys.has(name.Key) }
 
 // Prefetch asks for what Has and Use will read first, ahead of their turn.
-func (m *Memory) Prefetch(name Name) {
-	if t := m.find(name.Sender).keys.table; t != nil {
-		prefetch.Start(&t.slots[t.homeOf(&name.Key).at])
+func (m *Memory) Prefetch(name Name) { m.find(name.Sender).prefetch(&name.Key) }
+
+func (s *sender) prefetch(key *instruction.RefKey) {
+	if t := s.keys.table; t != nil {
+		prefetch.Start(&t.slots[t.homeOf(key).at])
 	}
+}
+
+// mayHaveForgotten reports whether a ref can have been in a page that is gone.
+func (s *sender) mayHaveForgotten(name Name) bool {
+	return s.horizon != 0 && (!isRanked(name) || s.floors.reaches(s.stems.seriesOf(name.Ref), name.Ref))
 }
 
 // Bar returns the least Checked with which a ref that is in no page can be used.
 func (m *Memory) Bar(name Name) uint64 {
 	s := m.find(name.Sender)
-	if s.horizon == 0 || isRanked(name) && !s.floors.reaches(s.stems.seriesOf(name.Ref), name.Ref) {
+	if !s.mayHaveForgotten(name) {
 		return 0
 	}
 	if s.reserved == 0 {
@@ -198,19 +227,23 @@ func (m *Memory) Bar(name Name) uint64 {
 // Use records that this block has used a ref. It keeps no reference to the ref's text.
 func (m *Memory) Use(name Name) {
 	s := m.own(name.Sender)
+	m.used++
+	if m.enter(s, name, m.block.Height); s.reserved > 0 {
+		s.reserved -= m.reservations.kill(name.Key)
+	}
+}
+
+// enter puts a ref in a sender's newest page, which notes that height if it fills.
+func (m *Memory) enter(s *sender, name Name, height uint64) {
 	s.keys.add(name.Key)
 	s.newest.count++
-	m.used++
 	if isRanked(name) {
 		var of series
 		s.stems, of = s.stems.assign(name.Ref)
 		s.newest.tops = s.newest.tops.raise(of, name.Ref)
 	}
 	if s.newest.count >= m.block.pageSize() {
-		s.newest.height, s.newest.used = m.block.Height, m.used
+		s.newest.height, s.newest.used = height, m.used
 		s.full, s.newest = append(s.full, s.newest), page{}
-	}
-	if s.reserved > 0 {
-		s.reserved -= m.reservations.kill(name.Key)
 	}
 }

@@ -13,13 +13,22 @@ import (
 
 const numberBits = 46
 
+// A shelved is a sender, and where it is found.
+type shelved struct {
+	*sender
+	on shelfNumber
+	id uint64
+}
+
 // inOrder returns the senders by their places.
-func (m *Memory) inOrder() []uint64 {
-	ids := make([]uint64, len(m.senders))
-	for id, s := range m.senders {
-		ids[s.place] = id
+func (m *Memory) inOrder() []shelved {
+	all := make([]shelved, m.places())
+	for on := range shelfCount {
+		for id, s := range m.shelves[on].senders {
+			all[s.place] = shelved{s, on, id}
+		}
 	}
-	return ids
+	return all
 }
 
 // From yields the rows from a key on.
@@ -30,9 +39,9 @@ func (m *Memory) Changed(since *Memory) rowlog.Rows { return m.rows(0, since) }
 
 func (m *Memory) rows(first uint64, since *Memory) rowlog.Rows {
 	return func(yield func(uint64, []byte) bool) {
-		for place, id := range m.inOrder() {
-			keys, base := &m.senders[id].keys, uint64(place)<<numberBits
-			for number := max(keys.first, since.find(id).keys.end, max(first, base)-base); number < keys.end; number++ {
+		for place, s := range m.inOrder() {
+			keys, base := &s.keys, uint64(place)<<numberBits
+			for number := max(keys.first, since.shelves[s.on].find(s.id).keys.end, max(first, base)-base); number < keys.end; number++ {
 				if !yield(base|number, keys.at(number)[:]) {
 					return
 				}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/rule"
 )
 
 // A Plan is a few exchanges that settle together, so that each position need only cover its net change. No position's
@@ -27,6 +28,8 @@ type plannedPosition struct {
 	held    uint64
 	net     int64
 	started bool
+	// inner is the largest leg that stays within it and exceeds what it holds. It must hold that once the net change is made.
+	inner int64
 }
 
 // PlanTogether reads the positions of some exchanges, which must not change until the plan is dropped or moved.
@@ -38,6 +41,9 @@ func (u *Update) PlanTogether(exchanges []Exchange) *Plan {
 				planned := plannedLeg{p.position(l.from), p.position(l.to), int64(l.quantity)}
 				planned.from.net -= planned.quantity
 				planned.to.net += planned.quantity
+				if planned.from == planned.to && u.Usable(planned.from.Place, planned.from.held) < l.quantity && rule.LinksCoverInnerLegs.HoldsIn(u.Protocol) {
+					planned.from.inner = max(planned.from.inner, planned.quantity)
+				}
 				p.legs[i][side] = planned
 			}
 		}
@@ -68,16 +74,16 @@ type Debit struct {
 	IsShort bool
 }
 
-// Debits yields one for each position that the plan lowers.
+// Debits yields one for each position that the plan lowers, or that must cover a leg within itself.
 func (p *Plan) Debits(yield func(Debit) bool) {
 	seen := make([]*plannedPosition, 0, 2*instruction.MaxGroup)
 	for i, legs := range p.legs {
 		for side, l := range legs {
-			if l.quantity == 0 || l.from.net >= 0 || slices.Contains(seen, l.from) {
+			if l.quantity == 0 || l.from.net >= l.from.inner || slices.Contains(seen, l.from) {
 				continue
 			}
 			seen = append(seen, l.from)
-			if taken := uint64(-l.from.net); !yield(Debit{i, side == 1, taken, p.u.Usable(l.from.Place, l.from.held) < taken}) {
+			if taken := uint64(l.from.inner - l.from.net); !yield(Debit{i, side == 1, taken, p.u.Usable(l.from.Place, l.from.held) < taken}) {
 				return
 			}
 		}
@@ -137,8 +143,9 @@ func (p *Plan) Move() (netted bool) {
 		for _, l := range legs {
 			if l.quantity > 0 {
 				running[l.from] -= l.quantity
+				needsCover := l.from != l.to || rule.LinksCoverInnerLegs.HoldsIn(p.u.Protocol)
+				netted = netted || needsCover && running[l.from] < -int64(p.u.Usable(l.from.Place, l.from.held))
 				running[l.to] += l.quantity
-				netted = netted || running[l.from] < -int64(p.u.Usable(l.from.Place, l.from.held))
 			}
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledger/btree"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/netting"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/rule"
 )
 
 // An input is a run's copy of its units, and of their positions as of the clock's time. Transfers go on while it is made, but
@@ -138,9 +139,13 @@ func (x *Run) copyGroup(n *nettingRun, group []*trade, rank uint32, leaders []ui
 		x.addTrade(n, first, unit)
 		return true
 	}
+	copyLeg := x.copyLeg
+	if rule.LinksCoverInnerLegs.HoldsIn(x.Protocol) {
+		copyLeg = x.copyOwnLeg
+	}
 	for _, t := range group {
 		legs := t.legs()
-		unit.Group, numbers = append(unit.Group, netting.Trade{Securities: x.copyLeg(n, legs[0]), Cash: x.copyLeg(n, legs[1])}), append(numbers, t.number)
+		unit.Group, numbers = append(unit.Group, netting.Trade{Securities: copyLeg(n, legs[0]), Cash: copyLeg(n, legs[1])}), append(numbers, t.number)
 	}
 	in.grouped.Put([1]uint64{first.number}, numbers)
 	in.add(unit, first.number)
@@ -212,8 +217,8 @@ func (in *input) growthOf(member uint32, more []state.Place) (growth int) {
 	return growth
 }
 
-// copyOwnLeg is copyLeg for a trade that is in no group. A leg within one position moves nothing, but that must hold its quantity:
-// before the run, or else after it.
+// copyOwnLeg is copyLeg with the rule for a leg within one position. Such a leg moves nothing, but the position must hold its
+// quantity: before the run, or else after it.
 func (x *Run) copyOwnLeg(n *nettingRun, leg movement) netting.Leg {
 	if leg.from != leg.to || leg.quantity == 0 {
 		return x.copyLeg(n, leg)

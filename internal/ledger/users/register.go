@@ -152,6 +152,12 @@ func mayLink(in *instruction.Instruction, rights *instruction.Rights) bool {
 	return true
 }
 
+// MayUse reports whether the key that has sent an instruction could have sent it under a ref.
+func (r *Register) MayUse(in *instruction.Instruction, ref string, now int64) bool {
+	rights, err := r.Rights(in.Sender(), in.Signatures[0].KeyVersion, now)
+	return err == nil && mayUse(in, ref, rights)
+}
+
 func mayUse(in *instruction.Instruction, ref string, rights *instruction.Rights) bool {
 	return strings.HasPrefix(ref, rights.Prefix) || isMadeUpBy(&in.Signatures[0], ref)
 }

@@ -39,6 +39,13 @@ const StrangersHaveNoStake Rule = 5
 // Before, a member that held nothing could tell which of another's accounts were frozen.
 const ReceiversFreezeComesLast Rule = 5
 
+// AVoidCoversJointSignatures has a Void speak for what its member signs together with another sender of the same ref. Before, such a
+// trade could settle after the Void, and only the whole history showed whether one had before.
+const AVoidCoversJointSignatures Rule = 5
+
+// AnOperationIsDoneOnce refuses the operators' second instruction with the same ref and terms. Before, it was new if another sent it.
+const AnOperationIsDoneOnce Rule = 5
+
 // Version 5: settlement.
 
 // CloseOutIsAReview ends a defaulter's trades at the close-out's own place in the chain, before the settlement clock goes on, and
@@ -60,6 +67,9 @@ const NoReleaseLiftsALaterHold Rule = 5
 // RevocationsFinishTheirPass lets the pass through a member's trades go on when it revokes another key, and then go round once more.
 // Before, each revocation began it afresh, and so could put off the newer trades' outcomes for ever.
 const RevocationsFinishTheirPass Rule = 5
+
+// LinksCoverInnerLegs has a linked trade need cover for a leg that stays within one position, as it does alone. Before, that netted to nothing.
+const LinksCoverInnerLegs Rule = 5
 
 // FreezeCoversPledges keeps a taker from what a frozen account has pledged.
 const FreezeCoversPledges Rule = 5

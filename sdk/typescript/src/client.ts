@@ -10,6 +10,7 @@ import type { FinalBlock } from "./finality.js";
 import { Freshness } from "./freshness.js";
 import type { Genesis } from "./genesis.js";
 import { type Draft, type Instruction, type Signer, type Terms, checkDraft, complete, inSigningOrder, madeUpAt, madeUpPrefix, outlivesGiveUp, refOf, signingOf, under, validate } from "./instruction.js";
+import { findJoint, isAlive, untilStopsJoint, voidCoversJointFrom } from "./joint.js";
 import { Listing, type OpenTradePage, type TradeFilter } from "./listing.js";
 import { learnNewestBlock } from "./newest.js";
 import { type Archive, type Connections, Nodes, againIfBehind, restMs, sleep, waitMs } from "./nodes.js";
@@ -20,6 +21,7 @@ import { type FeedOptions, FeedReader } from "./sources.js";
 import { type Statement, openProof, openStatement, readList } from "./statement.js";
 import { newestReceipt } from "./steps.js";
 import type { OpenTrade } from "./trades.js";
+import { firstUser } from "./users.js";
 import { check, checkNames, checkRecord, fromBase64, toBase64URL } from "./wire.js";
 
 /** Give a verifier that has your handovers, such as loadVerifier's. With only a genesis, each run starts from there. */
@@ -131,14 +133,28 @@ export class Client {
     return this.transfer(instruction, [], { signal, onStep });
   }
 
-  /** void gives the receipt of whatever has used one of the signer's refs, as its sender or a cosigner. If that is of the kind VOID, nothing has settled under the ref, and nothing ever will. */
+  /**
+   * void gives the receipt of whatever has used one of the signer's refs, as its sender or a cosigner. If that is of the kind VOID, nothing has settled under the ref, and nothing ever will.
+   * From protocol version 5 that covers what the signer has signed together with another sender of that ref. If the ledger says that such an instruction may have entered,
+   * void reads the history. It gives that one's receipt if it is open or has moved anything, and throws Undecided if it can't tell.
+   */
   async void(signer: Signer, ref: string, signal?: AbortSignal): Promise<Receipt> {
-    try {
-      return await this.transfer({ kind: "VOID", ref, by: signer.member }, signer, { signal });
-    } catch (error) {
+    const first = await this.transfer({ kind: "VOID", ref, by: signer.member }, signer, { signal }).catch((error: unknown) => {
       if (error instanceof RefUsed) return error.first;
       throw error;
-    }
+    });
+    if (isAlive(first) || !await this.stopJoint(signer, ref, first, signal)) return first;
+    return await findJoint(this.feed(signer, { signal: signal ?? AbortSignal.timeout(defaultWaitMs) }), signer, ref, first) ?? first;
+  }
+
+  /** stopJoint stops what a member has signed together with another sender of a ref, unless its VOID has. It says whether any may have entered. */
+  private async stopJoint(signer: Signer, ref: string, first: Receipt, signal?: AbortSignal): Promise<boolean> {
+    if (this.verifier.history.latest.version < voidCoversJointFrom) return false;
+    if (first.instruction.terms.kind === "VOID" && this.verifier.genesis.version >= voidCoversJointFrom) return first.file.outcome !== "cancelled";
+    const own = await this.newRef(signal, signer.keyVersion >= firstUser ? signer : undefined);
+    const { outcome } = await this.transfer({ kind: "RESERVE", ref: own, by: signer.member, target: ref, until: untilStopsJoint }, signer, { signal });
+    if (outcome !== "settled" && outcome !== "not permitted") throw new Undecided(`undecided: the question about the ref was ${outcome}`);
+    return outcome !== "settled";
   }
 
   /** cosigner is `under` for a ref that doesn't rise. It looks for the ref in the signer's history, and vouches for what that proves. */

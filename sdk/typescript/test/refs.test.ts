@@ -124,6 +124,19 @@ test("on a real network that forgets refs", { timeout: 300_000 }, async (t) => {
     assert.deepEqual((await devnet.client().void(buyer, kept)).instruction, ending.instruction);
   });
 
+  await t.test("a void speaks for what its key signs together with the sender", async () => {
+    const client = devnet.client();
+    const settled = await client.transfer(trade("J-1", 1n), [desk, buyer]);
+    assert.deepEqual((await client.void(buyer, "J-1")).instruction, settled.instruction);
+    assert.equal((await client.void(buyer, "J-2")).file.outcome, "cancelled");
+    assert.equal((await client.transfer(trade("J-2", 1n), [desk, buyer])).outcome, "cancelled");
+    await client.transfer({ kind: "CANCEL", ref: "J-3", by: buyer.member, target: "nothing" }, buyer);
+    assert.equal((await client.void(buyer, "J-3")).file.kind, "CANCEL");
+    assert.equal((await client.transfer(trade("J-3", 1n), [desk, buyer])).outcome, "cancelled");
+    assert.equal((await client.transfer(trade("J-4", 10n ** 15n), [desk, buyer])).outcome, "short of securities");
+    assert.equal((await client.void(buyer, "J-4")).file.kind, "VOID");
+  });
+
   await t.test("a cosigner learns from its own history that a trade was not carried out", async () => {
     const draft = await devnet.signUntil(BigInt(Date.now() - 1), trade("T-1", 1n), 1);
     await assert.rejects(devnet.client().transfer(draft, buyer), NotCarriedOut);

@@ -1,0 +1,40 @@
+// What a member has signed together with another sender, and so knows by that one's ref: docs/specification/ledger.md.
+
+import { Undecided } from "./errors.js";
+import type { FeedPage } from "./feed.js";
+import { type Signer, refOf } from "./instruction.js";
+import type { Receipt } from "./receipt.js";
+
+/** The protocol version from which a VOID speaks for such signatures. */
+export const voidCoversJointFrom = 5;
+/** A RESERVE of one's own ref until this time stands in for a VOID that can't have the ref. */
+export const untilStopsJoint = 1n;
+
+/** isAlive says whether an instruction has moved something, or may yet. A sweep's ending doesn't show what it has moved. */
+export const isAlive = (receipt: Receipt): boolean =>
+  receipt.status === "open" || receipt.outcome === "settled" || receipt.instruction.terms.kind === "SWEEP" ||
+  !!receipt.progress && (!!receipt.progress.closing || receipt.progress.total.quantity > 0n || receipt.progress.total.amount > 0n);
+
+/** findJoint reads a whole history for such an instruction that is alive. `first` is what has used the member's own ref. */
+export async function findJoint(history: AsyncGenerator<FeedPage>, { member }: Signer, ref: string, first: Receipt): Promise<Receipt | undefined> {
+  const open = new Map<bigint, Receipt>();
+  const unknown = "undecided: you may have signed another member's instruction of that ref";
+  let hasWithheld = false;
+  try {
+    for await (const { outcomes, withheld } of history) {
+      hasWithheld ||= withheld.length > 0;
+      for (const { receipt } of outcomes) {
+        const { terms, signatures } = receipt.instruction;
+        if (terms.ref !== ref || !signatures.some((each) => each.member === member) || refOf(receipt.instruction, member)) continue;
+        if (receipt.status === "open") open.set(signatures[0].member, receipt);
+        else if (isAlive(receipt)) return receipt;
+        else open.delete(signatures[0].member);
+      }
+    }
+  } catch (cause) {
+    throw new Undecided(`${unknown}, and your history is out of reach (${cause})`, { cause });
+  }
+  const [found] = open.values();
+  if (!found && hasWithheld && first.instruction.terms.kind === "VOID") throw new Undecided(`${unknown}, and this key may read only some accounts`);
+  return found;
+}
