@@ -1076,10 +1076,10 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1502](bugs/bug-1502-holders-were-read-without-the-notice.md) | after an assignment in version 3, holders were read without the notice | mended |
 | [1503](bugs/bug-1503-a-repeat-with-another-key-first.md) | a repeat with its keys in another order lifted a later suspension | **open** |
 | [1504](bugs/bug-1504-register-wipes-a-bonds-terms.md) | the step for a bond's unit wiped its minimum, multiple and maturity | mended |
-| [1505](bugs/bug-1505-void-approval-admits-a-build.md) | `build admit` takes an approval that is void | **open** |
-| [1506](bugs/bug-1506-urgent-fix-bars-the-first-build.md) | an urgent fix that is drafted offline bars the build that every relay has | **open** |
+| [1505](bugs/bug-1505-void-approval-admits-a-build.md) | `build admit` takes an approval that is void | mended |
+| [1506](bugs/bug-1506-urgent-fix-bars-the-first-build.md) | an urgent fix that is drafted offline bars the build that every relay has | mended |
 | [1507](bugs/bug-1507-relays-without-the-ledger.md) | `set-relays` and a conviction take effect before their new relays have the ledger | **open** |
-| [1508](bugs/bug-1508-keep-waiting-drops-what-waits.md) | `replace-key --keep-waiting` drops a scheduled upgrade, and ends what awaits approval | **open** |
+| [1508](bugs/bug-1508-keep-waiting-drops-what-waits.md) | `replace-key --keep-waiting` drops a scheduled upgrade, and ends what awaits approval | mended |
 | [1509](bugs/bug-1509-lost-disk-counts-as-new.md) | a lost disk approves any build, and can let a validator sign twice | **open** |
 | [1510](bugs/bug-1510-credential-on-an-open-port.md) | `serve`'s callers give its credential to whoever has its port | **open** |
 | [1511](bugs/bug-1511-refusal-shows-a-freeze.md) | any member can tell which of another's accounts are frozen | **open** |
@@ -1130,7 +1130,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1565](bugs/bug-1565-a-backup-bars-a-reinstated-operator.md) | a backup's old suspension barred the only operator from signing a restart | mended |
 | [1566](bugs/bug-1566-a-restart-drops-a-waiting-set-operators.md) | a restart from a backup dropped a waiting `set-operators`, whose receipt stood | mended |
 | [1567](bugs/bug-1567-a-halted-validator-refuses-a-carried-restart.md) | a node or a desk that knew only part of the carried handovers refused the restart | mended |
-| [1568](bugs/bug-1568-a-receiver-cannot-renew-an-unproven-receipt.md) | after an untraced restart, receipts that were fetched afresh were unproven too | **open** |
+| [1568](bugs/bug-1568-a-receiver-cannot-renew-an-unproven-receipt.md) | after an untraced restart, receipts that were fetched afresh were unproven too | mended |
 | [1569](bugs/bug-1569-a-limited-approver-could-not-approve-a-joint-trade.md) | a user with only some accounts could not approve a jointly signed trade | mended |
 | [1570](bugs/bug-1570-one-relays-clock-made-every-read-stale.md) | one relay's clock made every read of the Go client fail | mended |
 | [1571](bugs/bug-1571-a-release-lifted-a-failed-links-hold.md) | an earlier release lifted the hold of a failed link | mended |
@@ -1183,8 +1183,11 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1795](bugs/bug-1795-a-repaired-validator-stayed-shed.md) | a repaired validator stayed shed, and the chain then stalled for good with 70% | mended |
 | [1796](bugs/bug-1796-a-flood-in-a-stall-makes-huge-blocks.md) | one member's backlog from a stall makes huge blocks | **open** |
 | [1797](bugs/bug-1797-many-relays-find-a-hung-proxy-late.md) | many relays find a hung proxy late | **open** |
+| [1840](bugs/bug-1840-a-stranger-measured-a-waiting-redemption.md) | a stranger could measure a change of supply that awaited its turn | mended |
 | [1850](bugs/bug-1850-a-release-on-its-way-lifted-a-later-hold.md) | a release that was on its way lifted a later hold | mended |
 | [1851](bugs/bug-1851-a-waiting-release-was-signed-late.md) | a release that waited for a node was signed late | mended |
+| [1852](bugs/bug-1852-a-payment-had-yesterdays-date-after-a-stall.md) | after a stall over the change of day, a payment had the day before as its date | mended |
+| [1853](bugs/bug-1853-an-agent-needed-an-archive-for-its-refs.md) | without an archive the agent stopped paying once the ledger had forgotten its first refs | mended |
 
 | What no design can mend | |
 |---|---|

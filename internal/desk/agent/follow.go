@@ -125,10 +125,10 @@ func (a *Agent) endGap() error {
 }
 
 // dated gives a payment the network's business date. That is the date on which its trade locked, unless the agent is late.
-func (a *Agent) dated(p Payment) Payment {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	p.Date = a.Network.DateAt(a.head.Time)
+func (w *worker) dated(p Payment) Payment {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	p.Date = w.Network.DateAt(max(w.head.Time, w.heardAt))
 	return p
 }
 

@@ -3,6 +3,8 @@ package agent
 import (
 	"context"
 	"math"
+	"sync"
+	"time"
 
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/genesis"
@@ -26,12 +28,36 @@ type Ledger interface {
 }
 
 // Through returns the Ledger that a client reaches.
-func Through(c *client.Client) Ledger { return connected{c} }
+func Through(c *client.Client) Ledger { return &connected{Client: c} }
 
-type connected struct{ *client.Client }
+type connected struct {
+	*client.Client
+	// signers has the key that each member has last sent with.
+	signers sync.Map
+}
+
+// followRefs has the client keep a member's used refs. The agent's don't rise, so each needs that list once the ledger has
+// forgotten one. By then only an archive would have its start.
+func (c *connected) followRefs(member uint64) {
+	for {
+		ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
+		signer, _ := c.signers.Load(member)
+		_, _ = c.LookUp(client.AllowStale(ctx), signer.(instruction.Signer), refPrefix) // A sending that needs the list reports a failure.
+		select {
+		case <-ctx.Done():
+			cancel()
+		case <-c.Done():
+			cancel()
+			return
+		}
+	}
+}
 
 // Settle is Client.Transfer, but shares a signature with the signer's other instructions.
-func (c connected) Settle(ctx context.Context, in *instruction.Instruction, signer instruction.Signer) (last *receipt.Receipt, _ error) {
+func (c *connected) Settle(ctx context.Context, in *instruction.Instruction, signer instruction.Signer) (last *receipt.Receipt, _ error) {
+	if _, isFollowed := c.signers.Swap(signer.Member, signer); !isFollowed {
+		go c.followRefs(signer.Member)
+	}
 	done := make(chan error, 1)
 	note := func(ending *receipt.Ending, err error) {
 		if err == nil {
@@ -46,7 +72,7 @@ func (c connected) Settle(ctx context.Context, in *instruction.Instruction, sign
 	return last, err
 }
 
-func (c connected) DateAt(time uint64) instruction.Date {
+func (c *connected) DateAt(time uint64) instruction.Date {
 	return c.Verifier().Genesis().Calendar().DateAt(int64(time))
 }
 

@@ -229,7 +229,7 @@ func (o *office) takeOrders() {
 		found := inOrder.FindStringSubmatch(string(must.Get(os.ReadFile(path))))
 		in := instruction.Instruction{Currency: found[1], From: instruction.Account{ID: found[4]}, To: instruction.Account{ID: found[5]}}
 		fmt.Sscan(found[2], &in.Amount)
-		if found[3] != modelDate.String() {
+		if found[3] != o.bonds.DateAt(uint64(time.Now().UnixMilli())).String() {
 			o.Errorf("deal %d is paid on the wrong date", in.Amount)
 		}
 		o.locked(func() {

@@ -495,3 +495,19 @@ func TestAnOlderOrdersRejectionDoesNotCountWhileItsTradeIsGivenUp(t *testing.T) 
 		}
 	})
 }
+
+// Bug 1852.
+func TestAStartThatOutlastsItsDayIsPaidOnTheNext(t *testing.T) {
+	inOffice(t, 0, func(o *office) {
+		o.byMessages, o.bonds.stall, o.bonds.midnight = true, 10*time.Second, time.Now().Add(5*time.Second)
+		o.start()
+		d := o.sell()
+		o.wait(2 * time.Second)
+		o.locked(func() { o.bonds.isSilent = true }) // Only the start's receipt tells of the new day.
+		o.wait(12 * time.Second)
+		o.takeOrders()
+		o.locked(func() { o.bonds.isSilent = false })
+		o.work()
+		o.expect(d, instruction.Settled, 1)
+	})
+}

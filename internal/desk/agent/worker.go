@@ -20,6 +20,8 @@ type worker struct {
 	log *slog.Logger
 	// sawStart says that it has the receipt of the start, which the feed may have yet to show.
 	sawStart bool
+	// heardAt is the time of the block of its last receipt, which the feed may have yet to show too.
+	heardAt uint64
 	// isDone says that the ledger no longer has the lock.
 	isDone bool
 }
@@ -127,7 +129,9 @@ func (w *worker) begin(ctx context.Context, last *entry, isStarted bool) (err er
 		} else if outcome != instruction.Settled {
 			return w.decline(ctx, outcome.String())
 		}
-		w.sawStart = true
+		if w.sawStart = true; w.dated(w.payment).Date != next.Date {
+			return nil // The start has outlasted its day, so the payment is prepared again.
+		}
 	}
 	next.Stage = ordered
 	_, err = w.payments.replace(last, next)
@@ -266,5 +270,6 @@ func (w *worker) send(ctx context.Context, request instruction.Instruction) (ins
 	if err != nil {
 		return 0, err
 	}
+	w.heardAt = max(w.heardAt, ending.Time)
 	return ending.Outcome, nil
 }

@@ -33,6 +33,9 @@ type modelChain struct {
 	isSuspended, isSilent bool
 	// pruned is the first height that can be read.
 	pruned uint64
+	// stall is how long each instruction waits. The day after modelDate begins at midnight, unless that is zero.
+	stall    time.Duration
+	midnight time.Time
 	// isCovered decides a PAY, and judge sees each lock that a request ends.
 	isCovered func(*instruction.Instruction) bool
 	judge     func(side *instruction.Instruction, ending instruction.Outcome)
@@ -42,6 +45,13 @@ func (c *modelChain) add(in instruction.Instruction, outcome instruction.Outcome
 	c.height++
 	c.outcomes = append(c.outcomes, &receipt.Receipt{Block: c.block(), Instruction: in, Outcome: outcome})
 	return c.outcomes[len(c.outcomes)-1]
+}
+
+func (c *modelChain) DateAt(at uint64) instruction.Date {
+	if !c.midnight.IsZero() && int64(at) >= c.midnight.UnixMilli() {
+		return modelDate + 1
+	}
+	return modelDate
 }
 
 func (c *modelChain) newestHeight() uint64 {
@@ -126,7 +136,7 @@ func (c *modelChain) Settle(ctx context.Context, in *instruction.Instruction, _ 
 	sent, done, answering := *in, make(chan error, 1), time.Duration(c.random.IntN(400))*time.Millisecond
 	var executed *receipt.Receipt
 	c.underWay++
-	time.AfterFunc(time.Duration(c.random.IntN(600))*time.Millisecond, func() {
+	time.AfterFunc(c.stall+time.Duration(c.random.IntN(600))*time.Millisecond, func() {
 		c.Lock()
 		defer c.Unlock()
 		var err error
@@ -187,7 +197,6 @@ func (c *modelChain) NewRef(context.Context) (string, error) {
 
 func (c *modelChain) ChainID() genesis.Hash                          { return c.id }
 func (c *modelChain) Restarts() []receipt.Restart                    { return c.cuts } // They change only while the agent is stopped.
-func (c *modelChain) DateAt(uint64) instruction.Date                 { return modelDate }
 func (c *modelChain) Newest(context.Context) (*receipt.Block, error) { return nil, nil }
 func (c *modelChain) CashAccount(_ context.Context, _ instruction.Signer, account string) (string, error) {
 	return account, nil
