@@ -66,9 +66,6 @@ func TestTheForecastHasAWithdrawalThatAwaitsApprovalAsPending(t *testing.T) {
 
 func TestAQuietMembersExportNeedsNoArchive(t *testing.T) {
 	testkit.Slow(t)
-	if openbug.Fails(t, 1560, "keeps history that far back") {
-		return
-	}
 	chain := apitest.StartPruning(t, 2, 0, func(file *genesis.File) { file.Parameters.CheckpointInterval = 8 })
 	expect := openDeskOn(t, chain)
 	expect("transfer --key 1.key --ref T-1 --from 1/0 --to 2/0"+bonds+"1", "outcome settled", "")

@@ -1,9 +1,13 @@
-# Bug 1524: an observer grows through a stall, with each repeat
+# Bug 1524: an observer grew through a stall, with each repeat
 
-**Open.** Found by an independent model-run test of machines and their limits.
+**Found by** an independent model-run test of machines and their limits.
 
-**How it shows.** A desk repeated one request of 10,000 payments after each 503, through `serve` and its own observer. That went from 101 to 227 MB in 100 s. The growth ends at 524,288 instructions, and the memory comes back after the stall. Relays store each repeat too.
+**How it showed.** A desk repeated one request of 10,000 payments after each 503, through `serve` and its own observer. That went from 101 to 227 MB in 100 s.
 
-**Cause.** `forwarder.Submit` keeps a copy after its desk has stopped waiting. `enter` tells copies apart by the envelope's hash, and each repeat is signed anew.
+**Cause.** `forwarder.Submit` kept a copy after its desk had stopped waiting. It told copies apart by the envelope's hash, and each repeat is signed anew.
 
-**Test.** `TestAnObserverKeepsOneCopyOfAnInstructionHoweverOftenItIsSigned` is expected to fail. No test covers the relays.
+**Fix.** An envelope is given up once each of its instructions has an answer, or a newer copy with the same terms and signers. We did not keep the first copy instead, since it may expire before the newer.
+
+**Cost.** A hash and a map entry for each forwarded instruction.
+
+**Tests.** `TestAnObserverKeepsOneCopyOfAnInstructionHoweverOftenItIsSigned`, `TestAnEnvelopeGoesOnUntilEachOfItsInstructionsHasAnAnswerOrANewerCopy`.

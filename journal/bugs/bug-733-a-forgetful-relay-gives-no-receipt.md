@@ -1,13 +1,13 @@
-# Bug 733: a relay gives no receipt for a repeat, though it has the block
+# Bug 733: a relay gave no receipt for a repeat, though it had the block
 
 **Found by** new seeds of the simulator.
 
-**How it shows.** With changes of the table and a ledger that remembers few refs, an archive answered a repeated request for 90 s with "has been used, perhaps by this very instruction". That is true, but in the end it had the block.
+**How it showed.** With changes of the table and a ledger that remembers few refs, an archive answered a repeated request for 90 s with "has been used, perhaps by this very instruction". That is true, but in the end it had the block.
 
-**Cause.** Traced at `76608ced`, and `refs_kept` is not it. The archive had skipped from height 9 to a checkpoint at 304, and was still repairing: four blocks a second, with one pause of 15 s. It had had that block for only 1.4 s, and 12 heights were missing yet. Its index goes back over repaired blocks only after a pass, and the places in memory are read from the newest down, so both waited for those. The fault is that 295 small blocks took over 90 s. Why is not traced, and no fix was tried.
+**Cause.** It had skipped to a checkpoint, and was repairing four blocks a second: [bug 1520](bug-1520-repair-has-no-bound-in-time.md). Its index took no repaired block below a gap, since that might yet prove false, and went back only after a whole pass.
 
-**Test.** `TestAnArchiveAnswersARetryFromARepairedBlockThoughALaterOneIsMissing` is expected to fail. It shows the answer, and not the slow repair. A missing block hides only those below it, which might yet prove false.
+**Fix.** The index takes such a block if its proof stands alone, which is all that catching up asks of a block before it executes it. It still notes a hole there, so it denies nothing, and is made again once the gap has closed. During a pass it goes back whenever a quarter of what it must read is new.
 
-`TestAForgetfulRelayFindsEveryReceiptWhoseBlockItHas` fails at `76608ced`. Its seed has gone another way since, so it no longer shows the bug. It must still break no other promise.
+**Cost.** During a repair the index reads up to four blocks for each that has come. A block that retired keys could have sealed still waits for the gap above it to close, as bug 161 requires. So do members' histories, whose entries can't be taken back.
 
-**Seen again** at `e4417e40`, with `tidelab sim --seed 310001598 --short --changes --rivals --grey --forgetful --cosigner-refs`. That archive was ten times slower than usual, and again repaired four blocks a second, from the oldest up, while the chain grew by seven. By reading, a height takes up to three requests in a row, and a crowded machine repairs as few as one at a time. So round trips would bound it, and not bytes.
+**Tests.** `TestAnArchiveAnswersARetryFromARepairedBlockThoughALaterOneIsMissing`, `TestAnArchiveFindsTheRefsOfWhatItHasRepairedBeforeThePassEnds`, `TestABlockBelowAGapAnswersNoRetryIfRetiredKeysCouldHaveSealedIt`. The seed of `TestAForgetfulRelayFindsEveryReceiptWhoseBlockItHas` had gone another way before the fix.

@@ -19,17 +19,30 @@ var ErrGivenUp = errors.New("it is of a chain that was given up, or of another n
 // A mark is the start of the root over a member's history, up to and including one block.
 type mark [16]byte
 
+// lastSuffix ends the cursor of an outcome's last movement. An export goes on from that without the outcome's block.
+const lastSuffix = "_end"
+
 // Cursor returns the id of an exported movement, with a hash that tells its chain from any other.
-func (id ID) Cursor() string { return id.String() + "_" + hex.EncodeToString(id.chain[:]) }
+func (id ID) Cursor() string {
+	cursor := id.String() + "_" + hex.EncodeToString(id.chain[:])
+	if id.isLast {
+		return cursor + lastSuffix
+	}
+	return cursor
+}
+
+// endsOutcome reports whether an id is known to leave nothing of its outcome to export.
+func (id ID) endsOutcome() bool { return id.isLast || id.Leg == maxLegs }
 
 // ParseCursor reads what Cursor wrote.
 func ParseCursor(text string) (id ID, _ error) {
 	plain, hash, _ := strings.Cut(text, "_")
+	hash, isLast := strings.CutSuffix(hash, lastSuffix)
 	decoded, err := hex.DecodeString(hash)
 	if err != nil || len(decoded) != len(id.chain) || id.UnmarshalText([]byte(plain)) != nil {
 		return ID{}, fmt.Errorf("%q is not a cursor", text)
 	}
-	id.chain = mark(decoded)
+	id.chain, id.isLast = mark(decoded), isLast
 	return id, nil
 }
 

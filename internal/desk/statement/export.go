@@ -58,6 +58,9 @@ func (e Export) Events(ctx context.Context, c *client.Client, signer instruction
 	if e.After != nil {
 		after, request.From.Number = *e.After, e.After.Outcome
 	}
+	if after.endsOutcome() { // Its block may have been pruned.
+		request.From.Number++
+	}
 	if after.Member != signer.Member {
 		return fmt.Errorf("movement %v is member %d's, and the key is member %d's", after, after.Member, signer.Member)
 	}
@@ -89,6 +92,8 @@ func (e Export) Events(ctx context.Context, c *client.Client, signer instruction
 		marks := marksIn(page)
 		switch {
 		case found:
+		case after.endsOutcome() && mark(page.Before[:]) == after.chain:
+			found = true
 		case len(marks) > 0 && marks[0] != after.chain:
 			return fmt.Errorf("the history up to movement %v is not the one that was exported: %w", after, ErrGivenUp)
 		case len(marks) > 0:
@@ -105,7 +110,13 @@ func (e Export) Events(ctx context.Context, c *client.Client, signer instruction
 				outcome.Receipt = e.Show(outcome.Receipt)
 			}
 			moved, supplied := Describe(outcome, signer.Member, calendar)
-			event := Event{outcome.Receipt, ID{signer.Member, outcome.Number, maxLegs, marks[i]}, unread(moved, marks[i]), unread(supplied, marks[i])}
+			if len(supplied) > 0 {
+				supplied[len(supplied)-1].ID.isLast = true
+			} else if len(moved) > 0 {
+				moved[len(moved)-1].ID.isLast = true
+			}
+			end := ID{Member: signer.Member, Outcome: outcome.Number, Leg: maxLegs, chain: marks[i]}
+			event := Event{outcome.Receipt, end, unread(moved, marks[i]), unread(supplied, marks[i])}
 			if isNew := e.After == nil || outcome.Number > after.Outcome; isNew && outcome.AsOf() >= e.Since || len(event.Movements)+len(event.Supply) > 0 {
 				each(event)
 			}

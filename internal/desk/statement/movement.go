@@ -35,8 +35,9 @@ type Movement struct {
 // movements it is, from 1. As text the three are joined by hyphens.
 type ID struct {
 	Member, Outcome, Leg uint64
-	// chain is set by an export, and is only in the text of a Cursor.
-	chain mark
+	// chain is set by an export, and is only in the text of a Cursor. So is isLast, for the last movement of an outcome.
+	chain  mark
+	isLast bool
 }
 
 func (id ID) String() string {

@@ -23,7 +23,7 @@ func expectNothingBut(t *testing.T, bug int, symptom string, err error) {
 func TestAForgetfulRelayFindsEveryReceiptWhoseBlockItHas(t *testing.T) {
 	t.Parallel()
 	_, err := Options{Version: genesis.Version3, Liars: true, Schedules: true, Changes: true, Forgetful: true}.Run(796136001393)
-	expectNothingBut(t, 733, "has no receipt for", err)
+	must.Succeed(t, err)
 }
 
 func TestRivalBlocksCostNoMoreChecksThanTheBudget(t *testing.T) {
@@ -35,7 +35,13 @@ func TestRivalBlocksCostNoMoreChecksThanTheBudget(t *testing.T) {
 func TestAVoidOfAForgottenRefIsAnswered(t *testing.T) {
 	t.Parallel()
 	_, err := Options{Liars: true, Schedules: true, Short: true, Changes: true, Rivals: true, Grey: true, Forgetful: true, CosignerRefs: true}.Run(310108798)
-	expectNothingBut(t, 1297, `VOID "L2" of member 1 has no answer`, err)
+	must.Succeed(t, err)
+}
+
+func TestASlowArchiveRepairsInTimeToAnswerARetry(t *testing.T) {
+	t.Parallel()
+	_, err := Options{Version: genesis.Version4, Liars: true, Schedules: true, Short: true}.Run(310109668)
+	must.Succeed(t, err)
 }
 
 func TestAValidatorThatWasFrozenKeepsToItsBudget(t *testing.T) {

@@ -38,7 +38,10 @@ type desk struct {
 }
 
 func newDesk(t testing.TB, adjustments ...func(*genesis.File)) *desk {
-	c := apitest.Start(t, 2, adjustments...)
+	return newDeskOn(t, apitest.Start(t, 2, adjustments...))
+}
+
+func newDeskOn(t testing.TB, c *apitest.Chain) *desk {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	t.Cleanup(cancel)
 	transport := &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, ForceAttemptHTTP2: true}

@@ -21,7 +21,7 @@ import (
 var errNotShown = errors.New("ref: this node holds no final instruction under it that you are a party to; if it is old, ask one that keeps the archive")
 
 func errIndexing() error {
-	return connect.NewError(connect.CodeUnavailable, errors.New("this node is still indexing its blocks, so it can't tell yet; ask again later, or ask another"))
+	return connect.NewError(connect.CodeUnavailable, errors.New("this node is still fetching or indexing its blocks, so it can't tell yet; ask again later, or ask another"))
 }
 
 // GetAuthorisation implements the schema.
@@ -32,11 +32,11 @@ func (s *Server) GetAuthorisation(ctx context.Context, request *v1.GetAuthorisat
 		return nil, err
 	}
 	defer release()
-	lagged := s.backend.Ledger.WantAllRefs() || s.backend.Ledger.IndexLags()
+	lagged := s.backend.Ledger.WantAllRefs() || s.backend.Ledger.MayMissLeaves()
 	proof, err := s.authorisationFor(token, name{request.Sender, request.Ref})
-	if err != nil && (lagged || s.backend.Ledger.IndexLags()) {
+	if err != nil && (lagged || s.backend.Ledger.MayMissLeaves()) {
 		err = errIndexing()
-	} else if errors.Is(err, replica.ErrApprovalsUnknown) {
+	} else if errors.Is(err, replica.ErrApprovalsUnknown) || errors.Is(err, replica.ErrUnsigned) && s.backend.Ledger.IsArchive() {
 		err = connect.NewError(connect.CodeUnavailable, fmt.Errorf("%w; ask again later, or ask another that keeps the archive", err))
 	} else if err != nil {
 		err = connect.NewError(connect.CodeNotFound, err)

@@ -14,6 +14,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api/apitest"
+	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 	"github.com/tidewater-clearing/tidewater/receipt"
@@ -132,6 +133,29 @@ func TestANodeWithoutTheSignaturesSaysSo(t *testing.T) {
 	d.Nodes[0].Fail(apitest.Unsigned)
 	d.finalize(d.Transfer("fetched", 1))
 	if _, err := d.authorisation(2, 1, "fetched"); connect.CodeOf(err) != connect.CodeNotFound || !strings.Contains(err.Error(), "signatures") {
+		t.Error(err)
+	}
+}
+
+func TestANodeWithAGapDeniesNoAuthorisation(t *testing.T) {
+	const path = "data/chain/0000000000000001"
+	d := newDesk(t)
+	d.finalize(d.Transfer("damaged", 1))
+	files := d.Nodes[0].Disk
+	files.Damage(path, int64(bytes.Index(must.Get(disk.ReadFile(files, path)), []byte("damaged"))))
+	_, own := d.authorisation(2, 1, "damaged")
+	_, used := d.authorisation(3, 1, "damaged")
+	_, unused := d.authorisation(3, 1, "guess")
+	if connect.CodeOf(own) != connect.CodeUnavailable || connect.CodeOf(used) != connect.CodeUnavailable || used.Error() != unused.Error() {
+		t.Errorf("a party gets %v, and another member %v and %v", own, used, unused)
+	}
+}
+
+func TestAnArchiveThatHasYetToFetchSignaturesDeniesNoAuthorisation(t *testing.T) {
+	d := newDeskOn(t, apitest.StartWithArchives(t, 2, 2))
+	d.Nodes[0].Fail(apitest.Unsigned)
+	d.finalize(d.Transfer("fetched", 1))
+	if _, err := d.authorisation(2, 1, "fetched"); connect.CodeOf(err) != connect.CodeUnavailable {
 		t.Error(err)
 	}
 }

@@ -34,7 +34,11 @@ func (s *server) holdings() holdings {
 func (s *server) answer(request message) ([]byte, error) {
 	switch request.kind {
 	case askBlocks:
-		return s.blocks(request.height, min(request.count, maxBlocksPerAnswer))
+		body, err := s.blocks(request.height, min(request.count, maxBlocksPerAnswer))
+		if err != nil {
+			return nil, err
+		}
+		return s.appendRange(body, request), nil
 	case askBatches:
 		return s.batches(request.height, int(request.index), int(request.count), request.held, request.fromStandby && s.Archive)
 	case askSignedBatches:

@@ -19,6 +19,7 @@
 //	descent           checking first that the checkpoint is of this ledger's chain
 //	staging           passing a checkpoint's pieces on to others who are fetching it
 //	repair, stretch   filling the gaps in the history, once caught up
+//	ranges            fetching small blocks for that, many at a time
 //	mender            fetching the pieces that its own checkpoints lack
 //	archives          making archives known, and sparing what they have yet to fetch
 //	challenge         checking that archives have the history
@@ -193,7 +194,11 @@ func (s *Service) Reach(now time.Time, height uint64) {
 }
 
 // SlowDown says how many times longer this node's work takes than it would with cores to itself. Only repairs heed it.
-func (s *Service) SlowDown(factor float64) { s.repairs.slowdown = min(factor, maxRepairSlowdown) }
+func (s *Service) SlowDown(factor float64) {
+	if s.repairs.slowdown = min(factor, maxRepairSlowdown); s.Archive {
+		s.repairs.slowdown = min(factor, maxArchiveSlowdown)
+	}
+}
 
 // Active reports whether the replica has yet to reach a height that is known to be final.
 func (s *Service) Active() bool { return s.session != nil }

@@ -6,13 +6,9 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/machine/job"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
-	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 func TestACrowdedArchiveMayRepairAsFastAsABusyChainGrows(t *testing.T) {
-	if openbug.Fails(t, 714, "to repair a minute") {
-		return
-	}
 	const seconds, growthPerSecond = 60, 500 << 10
 	c := newCluster(t, 4, archive)
 	c.extend(nil)
@@ -28,9 +24,6 @@ func TestACrowdedArchiveMayRepairAsFastAsABusyChainGrows(t *testing.T) {
 
 // A chain of short blocks grows by 7 to 20 heights a second. These blocks are tiny, so no budget of bytes holds the repair back.
 func TestACrowdedArchiveRepairsSmallBlocksAsFastAsAChainOfShortOnesGrows(t *testing.T) {
-	if openbug.Fails(t, 1520, `it repairs [0-9.]+ heights a second`) {
-		return
-	}
 	const growthPerSecond = 7
 	c := newCluster(t, 4, archive)
 	returning := c.nodes[3]

@@ -46,7 +46,8 @@ func (a *answer) examine(network *chain.Network, query message, body []byte) {
 	var proofs []*chain.Finality
 	switch query.kind {
 	case askBlocks:
-		listed, _ := decodeBlocks(body)
+		listing, _ := splitRange(query, body)
+		listed, _ := decodeBlocks(listing)
 		if first := listed[0].Final.Finality; first.IsLong() {
 			a.reach = first.Reach()
 		}
@@ -67,11 +68,15 @@ func (a *answer) examine(network *chain.Network, query message, body []byte) {
 // another listing, so only a listing's first proof needs to be doubted.
 func withoutPadding(listed []replica.PastBlock) []replica.PastBlock {
 	for i, block := range listed {
-		if proof := block.Final.Finality; proof.IsLong() && proof.Reach() > listed[0].Final.Finality.Reach() {
+		if isPadded(block.Final, listed[0].Final) {
 			return listed[:i]
 		}
 	}
 	return listed
+}
+
+func isPadded(block, first chain.FinalBlock) bool {
+	return block.Finality.IsLong() && block.Finality.Reach() > first.Finality.Reach()
 }
 
 // consider takes a true answer.

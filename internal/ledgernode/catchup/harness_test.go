@@ -59,6 +59,8 @@ type node struct {
 	// conduct, if set, replaces the node's replies. It gets the honest one, and may return none.
 	conduct func(request, reply message) *message
 	asked   [answered]int
+	// isReleased has it ignore ranges, as release 0.3 does.
+	isReleased bool
 }
 
 func newCluster(t testing.TB, count int, options store.Options) *cluster {
@@ -168,6 +170,10 @@ func (n *node) receive(now time.Time, from stake.Index, payload []byte) {
 	n.Health.Heard(from, now)
 	if request, err := decodeMessage(payload); err == nil && request.kind.isRequest() {
 		n.asked[request.kind]++
+		if n.isReleased && request.kind == askBlocks {
+			request.index = 0
+			payload = request.encode()
+		}
 		if n.conduct != nil {
 			if reply := n.conduct(request, n.server.reply(request)); reply != nil {
 				n.Send(from, reply.encode())

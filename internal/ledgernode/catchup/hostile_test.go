@@ -76,15 +76,25 @@ func otherValues(field reflect.Value) (others []any) {
 }
 
 // fieldsOf takes an answer apart. It returns the fields, and how to put them together again.
-func fieldsOf(about kind, body []byte) (fields []any, encode func() []byte) {
+func fieldsOf(query message, body []byte) (fields []any, encode func() []byte) {
 	r := wire.NewReader(body)
-	switch about {
+	switch query.kind {
 	case askBlocks:
-		blocks := must.Get(decodeBlocks(body))
-		return []any{&blocks}, func() (out []byte) {
+		listing, rest := splitRange(query, body)
+		blocks := must.Get(decodeBlocks(listing))
+		var whole []store.WholeBlock
+		for r := wire.NewReader(rest); r.Remaining() > 0; {
+			whole = append(whole, must.Get(store.DecodeWholeBlock(r.Bytes(len(rest)))))
+		}
+		return []any{&blocks, &whole}, func() (out []byte) {
 			for _, block := range blocks {
 				if block.Final.Block != nil {
 					out = block.Summary.Append(block.Final.Append(out))
+				}
+			}
+			for _, block := range whole {
+				if block.Final.Block != nil {
+					out = wire.AppendBytes(out, block.Append(nil))
 				}
 			}
 			return out
@@ -114,7 +124,7 @@ func fieldsOf(about kind, body []byte) (fields []any, encode func() []byte) {
 // tryLies puts lies that are close to the true answer to the check of a request. It returns how many there were.
 func (n *node) tryLies(r *request, truth []byte) (count int) {
 	try := func(name string, lie []byte) {
-		isShorterListing := r.query.kind == askBlocks && len(lie) > 0 && bytes.HasPrefix(truth, lie) && listsWholeBlocks(lie)
+		isShorterListing := r.query.kind == askBlocks && len(lie) > 0 && bytes.HasPrefix(truth, lie) && listsWholeBlocks(r.query, lie)
 		if pieces, err := decodeBatches(lie); r.query.kind == askState && err == nil && len(pieces) > 0 && bytes.HasPrefix(truth, lie) {
 			return // A peer may lack the later pieces.
 		}
@@ -126,7 +136,7 @@ func (n *node) tryLies(r *request, truth []byte) (count int) {
 			n.cluster.Errorf("to a request of kind %d, an answer with another %s was taken", r.query.kind, name)
 		}
 	}
-	fields, encode := fieldsOf(r.query.kind, bytes.Clone(truth))
+	fields, encode := fieldsOf(r.query, bytes.Clone(truth))
 	if !bytes.Equal(encode(), truth) {
 		n.cluster.Fatalf("the fields of an answer of kind %d are not all known", r.query.kind)
 	}
@@ -156,8 +166,12 @@ func (c *cluster) onlyAddsSignatures(height uint64, truth, answer []byte) bool {
 	})
 }
 
-func listsWholeBlocks(body []byte) bool {
-	_, err := decodeBlocks(body)
+func listsWholeBlocks(query message, body []byte) bool {
+	listing, rest := splitRange(query, body)
+	_, err := decodeBlocks(listing)
+	if err == nil && len(rest) > 0 {
+		_, err = decodeBatches(rest)
+	}
 	return err == nil
 }
 
@@ -184,7 +198,7 @@ func TestNoAnswerWithOneFieldChangedIsTaken(t *testing.T) {
 	returning.awaitSignatures()
 	for _, wanted := range []sample{
 		{kind: askBlocks}, {kind: askBatches}, {kind: askManifest}, {kind: askState},
-		{askBlocks, 0, true}, {askSignedBatches, 0, true}, {askOutcomes, 0, true}, {askOutcomes, 1, true},
+		{askBlocks, 0, true}, {askBlocks, 1, true}, {askSignedBatches, 0, true}, {askOutcomes, 0, true}, {askOutcomes, 1, true},
 	} {
 		if lies[wanted] < 10 {
 			t.Errorf("only %d lies were told about %+v", lies[wanted], wanted)

@@ -19,7 +19,7 @@ const (
 	// An archive marks it as patient, and gives the lowest height that it needs of that peer, if any: see archives.
 	// Its count is 1 if it lacks some file.
 	askHoldings kind = iota + 1
-	// askBlocks is answered with up to count final blocks and their summaries, from height on.
+	// askBlocks is answered with up to count final blocks and their summaries, from height on. Its index may ask for a heightRange too.
 	askBlocks
 	// askBatches is answered with up to count of height's batches, unsigned, from index on. It leaves out those that
 	// the request marks as held.

@@ -13,7 +13,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 )
 
-// maxRepairs is how many heights are repaired at once. It is small because each repair ends in a sync of the disk, and
+// maxRepairs is how many repairs are under way at once. It is small because each repair ends in a sync of the disk, and
 // votes must not queue behind many of those.
 const maxRepairs = 4
 
@@ -28,6 +28,10 @@ const (
 	// On a crowded machine the rates are divided by its slowdown, up to this. Fetching, storing and indexing at the
 	// full rate is about half as much work as following the chain, and every relay that has returned does it.
 	maxRepairSlowdown = 16
+	// Archives are few, and may be fetching what no other will keep. So theirs stay above the chain's growth.
+	maxArchiveSlowdown = 4
+	// heightCost is charged, as bytes, for verifying and storing a block, however small it is.
+	heightCost = 8 << 10
 )
 
 var (
@@ -65,7 +69,7 @@ type repairs struct {
 	underWay  []*repair
 }
 
-// A repair is of one height.
+// A repair is of one height, and of the neighbours that come with it.
 type repair struct {
 	height  uint64
 	stretch *stretch
@@ -89,11 +93,29 @@ type repair struct {
 	final    chain.FinalBlock
 	batches  [][]byte
 	outcomes replica.Assembly
+
+	// wanted is the range that it asks for, and neighbours are the other blocks that have come.
+	wanted     heightRange
+	neighbours []store.WholeBlock
 }
+
+func (r *repair) block() store.WholeBlock {
+	return store.WholeBlock{Final: r.final, Batches: r.batches, Outcomes: r.outcomes.Record}
+}
+
+// fill takes what the repair lacks from a block that fits it.
+func (r *repair) fill(block store.WholeBlock) {
+	if r.batches = block.Batches; !r.onlySignatures {
+		r.final, r.outcomes.Record = block.Final, block.Outcomes
+	}
+}
+
+// isAhead reports whether its range may yet bring the next heights of its stretch.
+func (r *repair) isAhead() bool { return r.wanted.count > leastReach }
 
 func (r *repair) span() store.Gap { return store.Gap{First: r.height, Last: r.height} }
 
-// atOnce returns how many heights may be under repair. Each is paid for only once it is whole, so the first ones come at
+// atOnce returns how many repairs may be under way. Each is paid for only once it is whole, so the first ones come at
 // full speed whatever their size, just when a relay that has returned starts to be of use.
 func (r *repairs) atOnce() int { return max(1, int(math.Round(maxRepairs/r.slowdown))) }
 
@@ -104,7 +126,9 @@ func (r *repairs) advance(now time.Time) {
 		}
 	}
 	for r.session == nil && len(r.underWay) < r.atOnce() && len(r.stretches) > 0 && !r.budget.isSpent(now) {
-		if s := r.stretches[0]; !s.isEmpty() {
+		if s := r.stretches[0]; slices.ContainsFunc(r.underWay, func(each *repair) bool { return each.stretch == s && each.isAhead() }) {
+			break
+		} else if !s.isEmpty() {
 			r.beginNext(s)
 		} else if len(r.underWay) == 0 {
 			r.stretches = r.stretches[1:]
@@ -157,7 +181,7 @@ func (r *repairs) look(now time.Time) {
 }
 
 // tellIndex has the index of refs pass over a new gap at once, since even a repair that goes well can outlast the refs in
-// memory. The index hears of progress only after a pass, since it must go back each time.
+// memory. It must go back for what has come, so during a pass it does that only when enough has.
 func (r *repairs) tellIndex(gaps []store.Gap, afterPass bool) {
 	if r.Replica.LacksInherited() {
 		gaps = append([]store.Gap{{First: 1, Last: r.Network.Origin.Height}}, gaps...)
@@ -169,6 +193,8 @@ func (r *repairs) tellIndex(gaps []store.Gap, afterPass bool) {
 	if last > r.skippedTo || afterPass || last <= r.Network.Origin.Height {
 		r.skippedTo = last
 		r.Replica.IndexAround(gaps)
+	} else {
+		r.Replica.NoteRepairs(gaps)
 	}
 }
 
@@ -224,6 +250,9 @@ func (r *repairs) widenSearch(lacking bool) {
 func (r *repairs) beginNext(s *stretch) {
 	next := &repair{stretch: s, signed: s.signed}
 	next.height, next.passed = s.take()
+	// A crowded machine asks for less, since votes wait while an answer is checked.
+	count := min(s.reach, r.atOnce()*maxBlocksPerAnswer/maxRepairs, int(s.Last+1-s.First)+1)
+	next.wanted = heightRange{count: count, signed: s.signed, downwards: s.downwards}
 	r.underWay = append(r.underWay, next)
 	var needed bool
 	network := r.Network
@@ -235,6 +264,9 @@ func (r *repairs) beginNext(s *stretch) {
 		}
 		return r.Store.Err()
 	}, func(now time.Time) {
+		if next.outcomes.Record != nil && (next.inDoubt || len(next.batches) == len(next.final.Batches)) {
+			next.wanted = heightRange{} // It has all that it needs, or a block that peers may not have.
+		}
 		if needed {
 			r.proceed(now, next)
 		} else {
@@ -293,14 +325,8 @@ func (r *repairs) pin(each *repair) bool {
 // proceed stores the block.
 func (r *repairs) proceed(now time.Time, each *repair) {
 	switch {
-	case each.final.Block == nil:
-		r.ask(now, each, message{kind: askBlocks, count: 1}, func(body []byte) (func(), error) {
-			listed, err := checkBlocks(r.Network, body, each.height, 1)
-			if err == nil && !each.fits(listed[0].Final) {
-				err = errOtherChain
-			}
-			return func() { each.final = listed[0].Final }, err
-		})
+	case each.final.Block == nil || each.wanted.count > 0:
+		r.askForBlock(now, each)
 	case len(each.batches) < len(each.final.Batches):
 		r.askForBatches(now, each)
 	case each.outcomes.Record == nil:
@@ -313,6 +339,9 @@ func (r *repairs) proceed(now time.Time, each *repair) {
 		each.request = nil
 		r.goBack(each)
 		r.charge(now, each)
+		if each.stretch.reach = 0; bytesOf(each.block()) <= rangeBytes/leastReach {
+			each.stretch.reach = leastReach * (1 + len(each.neighbours))
+		}
 		r.start(job.Repair, answerCost, func() error { return r.keep(each) }, func(time.Time) {
 			if below := each.height - 1; each.replaces && below > 0 { // Its parent is probably false too.
 				r.stretches = slices.Insert(r.stretches, 0, &stretch{Gap: store.Gap{First: below, Last: below}, signed: each.stretch.signed})
@@ -336,9 +365,44 @@ func (r *repairs) charge(now time.Time, each *repair) {
 	if each.onlySignatures {
 		weight *= float64(gapRate) / signatureRate
 	}
-	for _, batch := range append([][]byte{each.final.Append(nil)}, each.batches...) {
-		r.budget.charge(now, int(float64(len(batch))*weight))
+	for _, block := range append([]store.WholeBlock{each.block()}, each.neighbours...) {
+		r.budget.charge(now, int(float64(heightCost+bytesOf(block)-len(block.Outcomes))*weight))
 	}
+}
+
+func bytesOf(block store.WholeBlock) int {
+	bytes := len(block.Final.Append(nil)) + len(block.Outcomes)
+	for _, batch := range block.Batches {
+		bytes += len(batch)
+	}
+	return bytes
+}
+
+func (r *repairs) askForBlock(now time.Time, each *repair) {
+	wanted, network := each.wanted, r.Network
+	query := message{kind: askBlocks, count: 1, index: wanted.encode()}
+	r.ask(now, each, query, func(body []byte) (func(), error) {
+		listing, rest := splitRange(query, body)
+		listed, err := checkBlocks(network, listing, each.height, 1)
+		if err != nil {
+			return nil, err
+		} else if !each.fits(listed[0].Final) {
+			return nil, errOtherChain
+		}
+		blocks, err := checkRange(network, wanted, listed[0].Final, rest)
+		return func() {
+			if each.wanted = (heightRange{}); len(blocks) > 0 {
+				each.fill(blocks[0])
+				each.neighbours = blocks[1:]
+			} else if !each.onlySignatures {
+				each.final = listed[0].Final
+			}
+			for _, block := range each.neighbours {
+				each.stretch.drop(block.Final.Height)
+			}
+		}, err
+	})
+	each.request.cost *= time.Duration(max(wanted.count, 1))
 }
 
 func (r *repairs) askForBatches(now time.Time, each *repair) {
@@ -374,19 +438,29 @@ func (r *repairs) ask(now time.Time, each *repair, query message, check func(bod
 	})
 }
 
+// keep stores a repair's block and those of its neighbours that are needed, all with one sync.
 func (r *repairs) keep(each *repair) error {
+	blocks, spans := []store.WholeBlock{each.block()}, []store.Gap{each.span()}
+	for _, block := range each.neighbours {
+		if next := (&repair{height: block.Final.Height, signed: each.signed}); r.inspect(next) && next.fits(block.Final) {
+			next.fill(block)
+			blocks, spans = append(blocks, next.block()), append(spans, next.span())
+		}
+	}
 	if r.Archive && !each.signed {
-		if err := r.Store.MarkUnsigned(each.span()); err != nil {
+		if err := r.Store.MarkUnsigned(spans...); err != nil {
 			return err
 		}
 	}
-	if err := r.Store.Repair(each.final, each.batches, each.outcomes.Record); err != nil {
+	if err := r.Store.RepairAll(blocks); err != nil {
 		return err
 	}
-	if each.signed {
-		r.Store.MarkSigned(each.span())
+	for _, span := range spans {
+		if each.signed {
+			r.Store.MarkSigned(span)
+		}
+		r.Logger.Debug("repaired a block", "height", span.First, "signed", each.signed)
 	}
-	r.Logger.Debug("repaired a block", "height", each.height, "signed", each.signed)
 	return nil
 }
 
@@ -396,6 +470,7 @@ func (r *repairs) giveUp(now time.Time, each *repair) {
 		r.widenSearch(true)
 	}
 	r.fetcher.withdraw(each.request)
+	each.stretch.reach = 0
 	each.stretch.skip, r.passAt, r.failed = min(2*each.stretch.skip+1, store.EndOfTime), now.Add(repairRest), true
 	r.finish(each)
 }

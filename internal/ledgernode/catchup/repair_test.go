@@ -348,6 +348,7 @@ func TestSignaturesThatRelaysWillPruneDoNotWaitForTheOldHistory(t *testing.T) {
 		c.extend(nil)
 	}
 	c.follow(300, former, relay)
+	former.isReleased = true
 	former.conduct = func(_, reply message) *message {
 		former.post(c.now.Add(2*time.Second), func(time.Time) { former.Send(fresh.index, reply.encode()) })
 		return nil

@@ -21,7 +21,13 @@ type stretch struct {
 	signed, downwards bool
 	// skip is how many heights to pass over before the next try.
 	skip uint64
+	// reach is how many heights the next repair asks for as a range. It is 0 until a small block has come, and then twice as
+	// many as last came together.
+	reach int
 }
+
+// leastReach finds out whether the peers send ranges. Other repairs don't wait for so short a one.
+const leastReach = 2
 
 func (s *stretch) isEmpty() bool { return s.First > s.Last }
 
@@ -37,6 +43,15 @@ func (s *stretch) take() (height uint64, passed *stretch) {
 		passed.Last, s.First = height-1, height+1
 	}
 	return height, passed
+}
+
+// drop removes a height that has come in a range, if it is the next to try.
+func (s *stretch) drop(height uint64) {
+	if s.downwards && height == s.Last {
+		s.Last--
+	} else if !s.downwards && height == s.First {
+		s.First++
+	}
 }
 
 // divide cuts gaps into the parts at which a pass starts trying afresh, so that blocks are found which lie between others

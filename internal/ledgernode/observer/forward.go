@@ -3,6 +3,7 @@ package observer
 import (
 	"context"
 	"crypto/sha256"
+	"encoding/binary"
 	"math"
 	"sync"
 	"sync/atomic"
@@ -35,9 +36,26 @@ type forwarder struct {
 	// outstanding has the hashes of the envelopes that are on their way, and count their instructions.
 	outstanding map[chain.Hash]bool
 	count       int
+	// newest has, for each instruction that is awaited, the envelope with its newest copy.
+	newest map[copyKey]*passage
 	// spareMemory is as in mempool.Config.
 	spareMemory func() int
 }
+
+// A passage is an envelope on its way. A desk that gets no answer signs its instructions anew and sends them again, so a stall
+// would leave one envelope for each try. A passage therefore ends once each of its instructions has an answer or a newer copy.
+type passage struct {
+	*instruction.Envelope
+	hash chain.Hash
+	keys []copyKey
+	// awaited counts the instructions whose newest copy it has.
+	awaited int
+	ctx     context.Context
+	cancel  context.CancelFunc
+}
+
+// A copyKey is the same for the copies of an instruction that have the same terms and signers.
+type copyKey [16]byte
 
 func newForwarder(history *epoch.History, confirmed []genesis.Hash, known *roster.Roster) (*forwarder, error) {
 	options := client.Options{Genesis: history.First().Genesis, ConfirmedRestarts: confirmed}
@@ -67,15 +85,10 @@ func (f *forwarder) Submit(envelopes []*instruction.Envelope, replicated func())
 	if known := f.dispatchers.Load(); known != nil {
 		dispatchers = *known
 	}
-	for _, e := range fresh {
-		var answered atomic.Int64
-		done := func(int, *receipt.Receipt, error) {
-			if answered.Add(1) == int64(len(e.Bodies)) {
-				f.leave(e)
-			}
-		}
-		if f.client.Forward(context.Background(), e, done, dispatchers...) != nil {
-			f.leave(e) // It fails only when stopping.
+	for _, p := range fresh {
+		done := func(index int, _ *receipt.Receipt, _ error) { f.leave(p, p.keys[index:index+1]) }
+		if f.client.Forward(p.ctx, p.Envelope, done, dispatchers...) != nil {
+			f.leave(p, p.keys) // It fails only when stopping, or if the passage has ended.
 		}
 	}
 	if replicated != nil {
@@ -86,7 +99,7 @@ func (f *forwarder) Submit(envelopes []*instruction.Envelope, replicated func())
 
 // enter marks envelopes as outstanding, and returns those that were not outstanding already. If there is no room,
 // it marks none.
-func (f *forwarder) enter(envelopes []*instruction.Envelope) (fresh []*instruction.Envelope, room bool) {
+func (f *forwarder) enter(envelopes []*instruction.Envelope) (fresh []*passage, room bool) {
 	f.forwarding.Lock()
 	defer f.forwarding.Unlock()
 	if f.count >= maxOutstanding || f.spareMemory != nil && f.count > max(f.spareMemory()/outstandingMemory, 0) {
@@ -94,17 +107,61 @@ func (f *forwarder) enter(envelopes []*instruction.Envelope) (fresh []*instructi
 	}
 	for _, e := range envelopes {
 		if hash := sha256.Sum256(e.Contents); !f.outstanding[hash] {
-			f.outstanding[hash], f.count, fresh = true, f.count+len(e.Bodies), append(fresh, e)
+			f.outstanding[hash], f.count, fresh = true, f.count+len(e.Bodies), append(fresh, f.begin(e, hash))
 		}
 	}
 	return fresh, true
 }
 
-func (f *forwarder) leave(e *instruction.Envelope) {
+// begin makes an envelope's copies the newest. One that was signed before the newest takes nothing's place.
+func (f *forwarder) begin(e *instruction.Envelope, hash chain.Hash) *passage {
+	p := &passage{Envelope: e, hash: hash, keys: make([]copyKey, len(e.Bodies)), awaited: len(e.Bodies)}
+	p.ctx, p.cancel = context.WithCancel(context.Background())
+	if f.newest == nil {
+		f.newest = map[copyKey]*passage{}
+	}
+	var in instruction.Instruction
+	var named []byte
+	for i, body := range e.Bodies {
+		hasRef := in.ParseBody(body) == nil && in.Ref != ""
+		named = in.AppendTerms(named[:0])
+		for _, signature := range in.Signatures {
+			named = binary.AppendUvarint(binary.AppendUvarint(named, signature.Member), signature.KeyVersion)
+		}
+		key := keyOf(named)
+		if older := f.newest[key]; !hasRef || older == p || older != nil && older.SignedAt > e.SignedAt {
+			key = keyOf(binary.AppendUvarint(hash[:], uint64(i)))
+		} else if older != nil {
+			f.release(older, key)
+		}
+		f.newest[key], p.keys[i] = p, key
+	}
+	return p
+}
+
+func keyOf(data []byte) copyKey {
+	hash := sha256.Sum256(data)
+	return copyKey(hash[:])
+}
+
+// leave stops waiting for some of a passage's instructions.
+func (f *forwarder) leave(p *passage, keys []copyKey) {
 	f.forwarding.Lock()
 	defer f.forwarding.Unlock()
-	delete(f.outstanding, sha256.Sum256(e.Contents))
-	f.count -= len(e.Bodies)
+	for _, key := range keys {
+		if f.newest[key] == p {
+			f.release(p, key)
+		}
+	}
+}
+
+func (f *forwarder) release(p *passage, key copyKey) {
+	delete(f.newest, key)
+	if p.awaited--; p.awaited == 0 {
+		delete(f.outstanding, p.hash)
+		f.count -= len(p.Bodies)
+		p.cancel()
+	}
 }
 
 // Flooding implements api.Pool. It never turns instructions away, since the API's own limit for each member is enough

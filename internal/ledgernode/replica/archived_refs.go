@@ -9,6 +9,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledger"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
 	"github.com/tidewater-clearing/tidewater/internal/machine/job"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/storage/refindex"
 )
 
@@ -146,17 +147,16 @@ func (r *Replica) archiveSomeRefs() error {
 	var entries []refindex.Entry
 	height := progress.height.Load()
 	for end := min(height+blocksPerStep, view.final.Height); height < end && len(entries) < entriesPerStep; height++ {
-		refs, err := r.refsAt(height + 1)
-		if isAbsent(err) {
+		refs, isCertain, err := r.refsAt(height + 1)
+		if err != nil && !isAbsent(err) {
+			return err
+		} else if err != nil || !isCertain {
 			if passes, err := r.passOver(height+1, r.store.ArchivedRefs().Len()+uint64(len(entries))); err != nil {
 				return err
-			} else if passes {
-				continue
+			} else if !passes {
+				progress.heldUpAt.Store(view.final.Height) // The block is being repaired.
+				break
 			}
-			progress.heldUpAt.Store(view.final.Height) // The block is being repaired.
-			break
-		} else if err != nil {
-			return err
 		}
 		entries = appendEntries(entries, refs, progress.last)
 	}
@@ -194,24 +194,29 @@ func (r *Replica) alignArchiving() {
 	}
 }
 
-// refsAt returns a final block's refs. A repaired block that could yet prove false counts as missing, since no ref can
-// be taken back.
-func (r *Replica) refsAt(height uint64) ([]ledger.Ref, error) {
+// refsAt returns a final block's refs. A repaired block below a gap is not certain, since no chain of hashes leads to it. The
+// index notes a hole there, so it denies nothing and will come back. Such a block has refs only if its proof stands alone.
+func (r *Replica) refsAt(height uint64) (_ []ledger.Ref, isCertain bool, _ error) {
 	if refs, queued := r.archived.queue.from(height); queued {
-		return refs, nil
-	}
-	if height > r.network.Origin.Height && r.store.MayReplace(height) { // Asked first, since a false block may be replaced just after it is read.
-		return nil, store.ErrMissing
+		return refs, true, nil
 	}
 	if height <= r.network.Origin.Height {
 		block, err := r.shelves.inherited.Outcomes.Block(height)
-		return r.noteRead(inheritedRefs(block)), err
+		return r.noteRead(inheritedRefs(block)), true, err
 	}
+	isCertain = !r.store.MayReplace(height) // Asked first, since a false block may be replaced just after it is read.
 	outcomes, err := r.readOutcomes(height)
-	if err != nil {
-		return nil, err
+	if err != nil || !isCertain && !r.standsAlone(outcomes.Final) {
+		return nil, false, err
 	}
-	return r.noteRead(indexedRefs(outcomes)), nil
+	return r.noteRead(indexedRefs(outcomes)), isCertain, nil
+}
+
+// standsAlone reports whether a block's proof is enough to take it as final: retired keys could not have sealed it, and it is
+// not from a time of which a fork is known.
+func (r *Replica) standsAlone(final chain.FinalBlock) bool {
+	isUnforked := r.network.Directory == nil || final.Height > r.network.Directory.ResolvedTo()
+	return isUnforked && r.network.Keeps(&final.Header) && r.network.AreCredible(final.Finality.Seal)
 }
 
 // noteRead counts an old block by its refs. Empty heights cost next to nothing, and a migration skips a thousand or more.
@@ -273,6 +278,15 @@ func (r *Replica) indexedHeight() uint64 {
 func (r *Replica) IsIndexing() bool {
 	return r.store.ArchivedRefs() != nil && (r.IndexLags() || r.archived.skipped.Load().Height > 0 || r.shelves.entries.HasHoles())
 }
+
+// MayMissLeaves reports whether a search can fail for a leaf that the node should have, and will have once it has repaired and
+// indexed its blocks. It may wait for the disk.
+func (r *Replica) MayMissLeaves() bool {
+	return r.IndexLags() || len(r.store.Gaps()) > 0 || r.store.ArchivedRefs() != nil && r.archived.skipped.Load().Height > 0
+}
+
+// IsArchive reports whether the node is to keep every block, with desks' signatures.
+func (r *Replica) IsArchive() bool { return r.store.IsArchive() }
 
 // IndexLags reports whether an archive's index has yet to reach refs that are not in memory either. That mends itself.
 func (r *Replica) IndexLags() bool {

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"math"
 
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
 )
@@ -21,13 +22,25 @@ type skip struct {
 }
 
 // losses are the blocks that are missing: how many, and the last one's height.
-type losses struct{ count, last uint64 }
+type losses struct {
+	count, last uint64
+	// areShrinking says that more blocks are on their way.
+	areShrinking bool
+}
+
+// While blocks keep coming, the index goes back only if it would read at most so many for each that is new.
+const rereadsPerRepair = 4
 
 // IndexAround says which gaps the index may pass over. It never waits.
-func (r *Replica) IndexAround(gaps []store.Gap) {
-	var lost losses
+func (r *Replica) IndexAround(gaps []store.Gap) { r.noteLosses(gaps, false) }
+
+// NoteRepairs is IndexAround for gaps that are still being filled.
+func (r *Replica) NoteRepairs(gaps []store.Gap) { r.noteLosses(gaps, true) }
+
+func (r *Replica) noteLosses(gaps []store.Gap, areShrinking bool) {
+	lost := losses{areShrinking: areShrinking}
 	for _, gap := range gaps {
-		lost = losses{lost.count + gap.Last - gap.First + 1, gap.Last}
+		lost.count, lost.last = lost.count+gap.Last-gap.First+1, gap.Last
 	}
 	r.archived.lost.Store(&lost)
 }
@@ -81,6 +94,8 @@ func (r *Replica) returnToSkipped() {
 	case lost.count >= noted.Lost:
 		noted.Lost = lost.count
 		progress.skipped.Store(&noted)
+		return
+	case lost.areShrinking && noted.Height+lost.count+rereadsPerRepair*min(noted.Lost-lost.count, math.MaxUint32) < r.Final().Height:
 		return
 	default:
 		progress.height.Store(noted.Height - 1)

@@ -77,8 +77,14 @@ func (b bundle) series() ([]bundle, error) {
 	}
 }
 
-// add durably appends a block to a first bundle's series.
-func (b bundle) add(height uint64, contents []byte) error {
+// add durably appends blocks to a first bundle's series.
+func (b bundle) add(blocks []WholeBlock) error {
+	var records []byte
+	var added []place
+	for _, block := range blocks {
+		added = append(added, place{block.Final.Height, int64(len(records))})
+		records = record.Append(records, kindRepaired, block.Append(nil))
+	}
 	s := b.store
 	s.repairing.Lock()
 	defer s.repairing.Unlock()
@@ -86,9 +92,12 @@ func (b bundle) add(height uint64, contents []byte) error {
 	if err != nil || s.Err() != nil {
 		return cmp.Or(err, s.Err())
 	}
-	offset, err := last.appendSynced(last.path, record.Append(nil, kindRepaired, contents))
+	offset, err := last.appendSynced(last.path, records)
+	for i := range added {
+		added[i].offset += offset
+	}
 	if err == nil {
-		err = last.list(places, place{height, offset})
+		err = last.list(places, added)
 	}
 	if err == nil {
 		err = s.fs.SyncDirectory(s.folderPath(repairedFolder))
@@ -120,22 +129,25 @@ func (b bundle) endsUnreadable() bool {
 	return isUnreadable(file, file.Size()-1)
 }
 
-// list adds a place to the index. It writes the index afresh if that has nothing sound, or has places that were cut off
-// and that now lie within the new block.
-func (b bundle) list(listed []place, added place) error {
-	if len(listed) > 0 && listed[len(listed)-1].offset < added.offset {
-		_, err := b.appendSynced(b.index, added.appendTo(nil))
+// list adds places to the index. It writes the index afresh if that has nothing sound, or has places that were cut off
+// and that now lie within the new blocks.
+func (b bundle) list(listed, added []place) error {
+	if len(listed) > 0 && listed[len(listed)-1].offset < added[0].offset {
+		_, err := b.appendSynced(b.index, encodePlaces(added))
 		return err
 	}
-	return b.writeIndex(append(slices.DeleteFunc(listed, func(at place) bool { return at.offset >= added.offset }), added))
+	return b.writeIndex(append(slices.DeleteFunc(listed, func(at place) bool { return at.offset >= added[0].offset }), added...))
 }
 
 func (b bundle) writeIndex(places []place) error {
-	var contents []byte
+	return disk.WriteFile(b.store.fs, b.index, encodePlaces(places))
+}
+
+func encodePlaces(places []place) (contents []byte) {
 	for _, at := range places {
 		contents = at.appendTo(contents)
 	}
-	return disk.WriteFile(b.store.fs, b.index, contents)
+	return contents
 }
 
 func (b bundle) appendSynced(path string, data []byte) (offset int64, err error) {

@@ -192,8 +192,10 @@ const EndOfTime = 1 << 62
 
 // MarkUnsigned durably notes that some heights may lack desks' signatures. At the next start, the note is dropped for
 // any heights that the store has not reached.
-func (s *Store) MarkUnsigned(heights Gap) error {
-	s.unsigned.add(heights)
+func (s *Store) MarkUnsigned(heights ...Gap) error {
+	for _, some := range heights {
+		s.unsigned.add(some)
+	}
 	return s.SaveGaps()
 }
 

@@ -11,15 +11,29 @@ import (
 // Repair stores a sound copy of a block that is in a gap, or a copy with the desks' signatures that the stored block
 // lacks. The log is never rewritten, so the copy goes into a bundle, which is read when reading from the log fails.
 func (s *Store) Repair(final chain.FinalBlock, batches [][]byte, outcomes []byte) error {
-	if err := s.bundleOf(final.Height).add(final.Height, WholeBlock{final, batches, outcomes}.Append(nil)); err != nil {
-		return err
+	return s.RepairAll([]WholeBlock{{final, batches, outcomes}})
+}
+
+// RepairAll is Repair for several blocks. Neighbours share their syncs.
+func (s *Store) RepairAll(blocks []WholeBlock) error {
+	for rest := blocks; len(rest) > 0; {
+		height, count := rest[0].Final.Height, 1
+		for count < len(rest) && heightsOfBundle(rest[count].Final.Height) == heightsOfBundle(height) {
+			count++
+		}
+		if err := s.bundleOf(height).add(rest[:count]); err != nil {
+			return err
+		}
+		s.noteBundle(height)
+		rest = rest[count:]
 	}
-	s.noteBundle(final.Height)
 	if err := s.saveList(&s.bundled); err != nil {
 		return err
 	}
-	if err := s.closeGap(storedBlock{FinalBlock: final, repaired: true}); err != nil && !errors.Is(err, ErrDisowned) {
-		return err
+	for _, block := range blocks {
+		if err := s.closeGap(storedBlock{FinalBlock: block.Final, repaired: true}); err != nil && !errors.Is(err, ErrDisowned) {
+			return err
+		}
 	}
 	return s.saveGaps()
 }

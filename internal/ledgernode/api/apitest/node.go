@@ -61,6 +61,8 @@ const (
 // A Node is one validator's API and ledger.
 type Node struct {
 	Address string
+	// Disk has its store, in "data".
+	Disk *disk.Memory
 	// Evidence is what the node lists. Set it before any call.
 	Evidence []chain.Evidence
 	// AtPool is called with whatever the pool is given or asked about. Set it before any call.
@@ -86,8 +88,9 @@ func (c *Chain) startNode(self stake.Index, networkKey ed25519.PrivateKey, archi
 	if c.prunes && !archive {
 		options.KeepHeights, options.SegmentSize = 8, 4<<10
 	}
-	storage := must.Get(store.Open(disk.NewMemory(), "data", options))
-	n := &Node{Address: listener.Addr().String(), chain: c, AtPool: func([][]byte) {}}
+	files := disk.NewMemory()
+	storage := must.Get(store.Open(files, "data", options))
+	n := &Node{Disk: files, Address: listener.Addr().String(), chain: c, AtPool: func([][]byte) {}}
 	counting := func(keys instruction.KeySource) replica.Verifier {
 		return countingVerifier{instruction.NewVerifier(c.ID, keys), &n.Checked}
 	}
