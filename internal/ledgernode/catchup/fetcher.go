@@ -36,6 +36,8 @@ type request struct {
 
 	// overdueAt is when the request may be put to another peer.
 	overdueAt time.Time
+	// lackedUntil says for how long each peer that has lacked what a patient request wants is spared it.
+	lackedUntil map[*source]time.Time
 	// checking counts the answers that have come and are not yet dealt with. They are checked one at a time, since the
 	// first usually ends the request. nextChecks start the checks of the others.
 	checking   int
@@ -100,6 +102,9 @@ func newFetcher(config *Config, random *rand.Rand) *fetcher {
 }
 
 func (f *fetcher) add(r *request) *request {
+	if r.query.patient {
+		r.lackedUntil = map[*source]time.Time{}
+	}
 	after, _ := slices.BinarySearchFunc(f.requests, r.rank, func(other *request, rank uint64) int {
 		return cmp.Or(cmp.Compare(other.rank, rank), -1)
 	})
@@ -188,7 +193,7 @@ func (f *fetcher) room(now time.Time) int {
 func (f *fetcher) attempt(now time.Time, r *request, free []*source) bool {
 	var best *source
 	for _, s := range free {
-		if s.attempts < maxPerSource && r.servedBy(s.holdings) && (best == nil || s.expected() < best.expected()) && !f.isAsked(s, r) {
+		if s.attempts < maxPerSource && r.servedBy(s.holdings) && (best == nil || s.expected() < best.expected()) && !f.isAsked(s, r) && !now.Before(r.lackedUntil[s]) {
 			best = s
 		}
 	}
@@ -237,7 +242,12 @@ func (f *fetcher) receive(now time.Time, from stake.Index, reply message) {
 		s.refused(now, busyRest)
 		f.replies.busy++
 	case unavailable:
-		s.refused(now, unavailableRest)
+		if a.request.lackedUntil == nil {
+			s.refused(now, unavailableRest)
+		} else { // All may lack it. If all then rested, every other repair would get one answer a second.
+			a.request.lackedUntil[s] = now.Add(unavailableRest)
+			s.slowBy(unavailableRest)
+		}
 		f.replies.unavailable++
 	default:
 		s.learn(took)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/ledger/refs"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/testkit"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
@@ -89,5 +90,18 @@ func TestAnArchiveFindsTheRefsOfWhatItHasRepairedBeforeThePassEnds(t *testing.T)
 	index := returning.Store.ArchivedRefs()
 	if found := must.Get(index.Lookup(refs.NameOf(0, "height-50").Key, index.First(), index.Len())); len(found) == 0 || returning.Store.FirstGap() == (store.Gap{}) {
 		t.Errorf("with the gaps %v, it finds %v", returning.Store.Gaps(), found)
+	}
+}
+
+// The mender may ask for a piece that every peer has since removed.
+func TestARequestThatNobodyCanAnswerSlowsNoRepair(t *testing.T) {
+	c, keeper, returning := newGap(t, 64, func() int { return 1 })
+	keeper.isReleased = true
+	returning.mender.fetch(c.now, []chain.Hash{{1}})
+	returning.mender.request = nil // So it is never given up.
+	c.runUntil(time.Minute, func() bool { return len(returning.repairs.underWay) > 0 })
+	began := c.now
+	if returning.awaitWholeHistory(); c.now.Sub(began) > 15*time.Second {
+		t.Errorf("64 heights took %v", c.now.Sub(began))
 	}
 }

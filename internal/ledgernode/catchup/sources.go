@@ -37,8 +37,11 @@ func (s *source) learn(took time.Duration) { s.delivery = (s.delivery + took) / 
 // refused notes that a source was busy or lacked what we asked for. It leaves the source alone for a while, and counts
 // it as slower by that much. Otherwise a source that refuses quickly would always be asked first.
 func (s *source) refused(now time.Time, rest time.Duration) {
-	s.restUntil, s.delivery = now.Add(rest), min(s.delivery+rest, answerLifetime)
+	s.restUntil = now.Add(rest)
+	s.slowBy(rest)
 }
+
+func (s *source) slowBy(more time.Duration) { s.delivery = min(s.delivery+more, answerLifetime) }
 
 // sources are all the other relays, in a random order that differs from one validator to the next.
 type sources struct {
