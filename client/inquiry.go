@@ -195,14 +195,27 @@ func (s search) inKeys(ctx context.Context, all []*inquiry, height uint64) error
 // findEndings reads on from the steps of instructions that the nodes don't call open. A key that may read a step is shown
 // its ending too. But if outcomes are withheld, to find no ending doesn't show that there is none.
 func (s search) findEndings(ctx context.Context, all []*inquiry) {
+	s.scansOf(s.signer).join(ctx, all, s.scanForEndings)
+}
+
+func (s search) scanForEndings(ctx context.Context, all []*inquiry) {
 	start := func(q *inquiry) uint64 { return q.found.Height }
-	err := s.scan(ctx, all, start, false)
-	if errors.Is(err, ErrSomeAccounts) {
-		err = cmp.Or(s.scan(ctx, all, start, true), err)
-	}
-	for _, q := range all {
-		if !q.found.Outcome.Ended() {
+	_ = sparingNewer(all, start, func(some []*inquiry) error { // Each inquiry gets its own failure.
+		err := s.scan(ctx, some, start, false)
+		if errors.Is(err, ErrSomeAccounts) {
+			err = cmp.Or(s.scan(ctx, some, start, true), err)
+		}
+		for _, q := range some {
 			q.failure = err
+		}
+		if errors.Is(err, ErrPruned) {
+			return err
+		}
+		return nil
+	})
+	for _, q := range all {
+		if q.found.Outcome.Ended() {
+			q.failure = nil
 		}
 	}
 }

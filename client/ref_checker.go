@@ -70,6 +70,7 @@ type refChecker struct {
 	keys  map[uint64]*usedKeys
 	// gathered has the inquiries that are about to be searched for, by the key that reads for them.
 	gathered map[keyName][]*inquiry
+	scans    map[keyName]*sharedScans
 }
 
 type keyName struct{ member, version uint64 }
@@ -77,7 +78,7 @@ type keyName struct{ member, version uint64 }
 func newRefChecker(c *Client) *refChecker {
 	migratedAt, _ := c.options.Genesis.Origin()
 	r := &refChecker{
-		network: c, migratedAt: migratedAt, searches: semaphore.NewWeighted(maxSearches),
+		network: c, migratedAt: migratedAt, searches: semaphore.NewWeighted(maxSearches), scans: map[keyName]*sharedScans{},
 		restarts: c.receipts.Confirmed(), latest: c.receipts.History().Latest, knownRestarts: c.receipts.History().Restarts,
 		keys: map[uint64]*usedKeys{}, gathered: map[keyName][]*inquiry{},
 	}
@@ -186,6 +187,16 @@ func (r *refChecker) awaitStop() {
 // have been stolen since. And the chain before a migration could use a ref twice, so one use there hides no other.
 func (r *refChecker) needsEntry(of *receipt.Receipt) bool {
 	return r.network.checkHead(of.Block) != nil && !r.witnessed.has(of.Block) || of.Height <= r.migratedAt
+}
+
+func (r *refChecker) scansOf(reader instruction.Signer) *sharedScans {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	name := keyName{reader.Member, reader.KeyVersion}
+	if r.scans[name] == nil {
+		r.scans[name] = new(sharedScans)
+	}
+	return r.scans[name]
 }
 
 // inquire starts an inquiry, and returns at once. Inquiries that come within a moment share their calls.

@@ -1031,7 +1031,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1457](bugs/bug-1457-a-block-opened-while-its-parent-was-fresh.md) | a read missed a settled transfer as a day or a night started | mended |
 | [1458](bugs/bug-1458-a-slow-clock-took-an-old-ledger-for-fresh.md) | a desk with a slow clock took an old ledger for fresh | mended |
 | [1459](bugs/bug-1459-amounts-a-hundred-times-too-large.md) | amounts were shown a hundred times too large | mended |
-| [1460](bugs/bug-1460-void-passed-a-settled-joint-trade.md) | `void` succeeded for a jointly signed trade that had settled | **open** |
+| [1460](bugs/bug-1460-void-passed-a-settled-joint-trade.md) | `void` succeeded for a jointly signed trade that had settled | mended |
 | [1461](bugs/bug-1461-closing-leg-under-the-wrong-sender.md) | a closing leg was listed under the wrong sender | mended |
 | [1462](bugs/bug-1462-serve-pays-a-respelt-ref-again.md) | `serve` paid twice for a ref in its other Unicode form | mended |
 | [1463](bugs/bug-1463-coupon-says-that-bonds-moved.md) | a coupon's receipt said that the holder's bonds had moved | mended |
@@ -1045,9 +1045,9 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1471](bugs/bug-1471-console-hides-locks-and-ages.md) | the console showed a lock as a free delivery, and gave stale figures a false age | mended |
 | [1472](bugs/bug-1472-python-program-crashes-on-a-step.md) | the manual's Python program crashed for good at an open trade | mended |
 | [1473](bugs/bug-1473-a-proof-for-each-turn-of-statements.md) | the gateway writes a day's proof again in each turn | mended |
-| [1474](bugs/bug-1474-a-file-after-a-holiday-is-never-sent.md) | after a new holiday, a large file of like trades is never sent | **open** |
+| [1474](bugs/bug-1474-a-file-after-a-holiday-is-never-sent.md) | after a new holiday, a large file of like trades is never sent | mended |
 | [1475](bugs/bug-1475-large-members-cannot-be-listed-from-afar.md) | large members and pledges can't be listed from afar | **open** |
-| [1476](bugs/bug-1476-one-position-stops-a-take-over-list.md) | one long name or large position stops a whole `take-over-list` | **open** |
+| [1476](bugs/bug-1476-one-position-stops-a-take-over-list.md) | one long name or large position stops a whole `take-over-list` | mended |
 | [1477](bugs/bug-1477-an-authorisation-never-verifies-after-a-change.md) | no earlier authorisation verifies after a change of stakes or keys | **open** |
 | [1478](bugs/bug-1478-totals-leave-out-outside-payments.md) | a file's totals left out its outside payments | mended |
 | [1479](bugs/bug-1479-account-name-as-a-formula.md) | two commands wrote another member's account name as a formula | mended |
@@ -1074,7 +1074,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1500](bugs/bug-1500-page-tokens-told-of-accounts.md) | an issuer read each account's holding, by making up page tokens | mended |
 | [1501](bugs/bug-1501-a-star-fitted-every-alias.md) | with aliases, a user of the accounts `A*` read and moved every client's | mended |
 | [1502](bugs/bug-1502-holders-were-read-without-the-notice.md) | after an assignment in version 3, holders were read without the notice | mended |
-| [1503](bugs/bug-1503-a-repeat-with-another-key-first.md) | a repeat with its keys in another order lifted a later suspension | **open** |
+| [1503](bugs/bug-1503-a-repeat-with-another-key-first.md) | a repeat with its keys in another order lifted a later suspension | mended |
 | [1504](bugs/bug-1504-register-wipes-a-bonds-terms.md) | the step for a bond's unit wiped its minimum, multiple and maturity | mended |
 | [1505](bugs/bug-1505-void-approval-admits-a-build.md) | `build admit` takes an approval that is void | mended |
 | [1506](bugs/bug-1506-urgent-fix-bars-the-first-build.md) | an urgent fix that is drafted offline bars the build that every relay has | mended |
@@ -1123,7 +1123,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1558](bugs/bug-1558-a-restart-from-a-ledger-that-offers-no-checkpoint.md) | a restart from a sound backup stalled, since that ledger offered no checkpoint | **open** |
 | [1559](bugs/bug-1559-genesis-gave-a-supervisor-an-account.md) | `genesis` founded a network that no relay could start, if a supervisor had an account | mended |
 | [1560](bugs/bug-1560-a-quiet-members-export-needs-an-archive.md) | a quiet member's `export --since` needs an archive | **open** |
-| [1561](bugs/bug-1561-a-linked-trade-within-one-position-needs-no-cover.md) | a linked trade whose leg stays within one position settles with no cover | **open** |
+| [1561](bugs/bug-1561-a-linked-trade-within-one-position-needs-no-cover.md) | a linked trade whose leg stays within one position settles with no cover | mended |
 | [1562](bugs/bug-1562-a-standbys-final-height-falls.md) | a standby's `tidewater_final_height` falls on an old or empty disk | **open** |
 | [1563](bugs/bug-1563-restart-lost-vouches-below-an-untraced-list.md) | after an untraced restart, `restart lost` said that an undone transfer stands | mended |
 | [1564](bugs/bug-1564-no-restart-while-an-operator-replaces-its-key.md) | no restart could be signed while an operator's `replace-key` was half done | mended |
@@ -1150,7 +1150,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1585](bugs/bug-1585-a-cosigners-hold-gets-no-caution.md) | a cosigner's hold got no caution, if the kept chain lacked the trade | mended |
 | [1586](bugs/bug-1586-a-store-error-passes-for-a-sound-checkpoint.md) | a store's error made a given-up checkpoint count as sound | mended |
 | [1587](bugs/bug-1587-lost-signatures-keep-archives-repairing.md) | archives stay `repairing` for good if every copy of a block's signatures is lost | **open** |
-| [1588](bugs/bug-1588-void-needs-the-whole-history.md) | `void` needs the member's whole history | **open** |
+| [1588](bugs/bug-1588-void-needs-the-whole-history.md) | `void` needs the member's whole history | mended |
 | [1589](bugs/bug-1589-a-doubted-unit-lets-a-contradictory-request-through.md) | a doubted unit let a contradictory request through | mended |
 | [1590](bugs/bug-1590-the-gateway-signs-an-earlier-release-after-a-link-has-failed.md) | the gateway signs an earlier release after a link has failed | mended |
 | [1591](bugs/bug-1591-a-release-to-send-later-never-lifts-a-failed-links-hold.md) | a release to send later never lifts a failed link's hold | mended |
@@ -1183,11 +1183,14 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1795](bugs/bug-1795-a-repaired-validator-stayed-shed.md) | a repaired validator stayed shed, and the chain then stalled for good with 70% | mended |
 | [1796](bugs/bug-1796-a-flood-in-a-stall-makes-huge-blocks.md) | one member's backlog from a stall makes huge blocks | **open** |
 | [1797](bugs/bug-1797-many-relays-find-a-hung-proxy-late.md) | many relays find a hung proxy late | **open** |
+| [1820](bugs/bug-1820-hold-refused-its-own-member-as-the-targets-sender.md) | `hold` refused one's own number as `--target-sender` | mended |
+| [1821](bugs/bug-1821-a-renewal-gave-a-cancel-and-a-void-one-ref.md) | a renewal gave a `CANCEL` and a `VOID` the same ref | mended |
 | [1840](bugs/bug-1840-a-stranger-measured-a-waiting-redemption.md) | a stranger could measure a change of supply that awaited its turn | mended |
 | [1850](bugs/bug-1850-a-release-on-its-way-lifted-a-later-hold.md) | a release that was on its way lifted a later hold | mended |
 | [1851](bugs/bug-1851-a-waiting-release-was-signed-late.md) | a release that waited for a node was signed late | mended |
 | [1852](bugs/bug-1852-a-payment-had-yesterdays-date-after-a-stall.md) | after a stall over the change of day, a payment had the day before as its date | mended |
 | [1853](bugs/bug-1853-an-agent-needed-an-archive-for-its-refs.md) | without an archive the agent stopped paying once the ledger had forgotten its first refs | mended |
+| [1854](bugs/bug-1854-a-repeated-file-scanned-its-history-many-times.md) | with one relay in reach, a repeated file of open trades took minutes | mended |
 
 | What no design can mend | |
 |---|---|

@@ -2,9 +2,11 @@ package main
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/csv"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -173,12 +175,22 @@ it to "tidewater submit". What is pledged or locked stays, so make another file 
 	return command
 }
 
+// shortened ends a name that is too long for an account with a digest of it, so that no two become one.
+func shortened(name string) string {
+	if len(name) <= instruction.MaxAccountIDLength {
+		return name
+	}
+	digest := sha256.Sum256([]byte(name))
+	end := fmt.Sprintf("-%X", digest[:8])
+	return strings.ToValidUTF8(name[:instruction.MaxAccountIDLength-len(end)], "") + end
+}
+
 func (l *takeOverList) write(output io.Writer, positions []client.Position) error {
 	from, to := fmt.Sprint(l.accounts.Member), fmt.Sprint(l.successor)
 	rows := [][]string{{"ref", "kind", "sender", "from_member", "from_account", "to_member", "to_account", "isin", "quantity", "currency", "amount"}}
 	hasAliases := false
 	for _, p := range positions {
-		name := l.prefix + p.Account
+		name := shortened(l.prefix + p.Account)
 		if instruction.IsAlias(p.Account) { // It meets no other, and has no room for a prefix.
 			name, hasAliases = p.Account, true
 		}
@@ -187,12 +199,14 @@ func (l *takeOverList) write(output io.Writer, positions []client.Position) erro
 		} else if err := instruction.CheckAccountID(name); err != nil {
 			return fmt.Errorf("--prefix: with it, %q: %w", p.Account, err)
 		}
-		legs := []string{p.Asset, instruction.FormatAmount(p.Asset, p.Quantity), "", ""}
-		if instruction.IsCurrency(p.Asset) {
-			legs = []string{"", "", legs[0], legs[1]}
+		for left := p.Quantity; left > 0; left -= min(left, instruction.MaxQuantity) {
+			legs := []string{p.Asset, instruction.FormatAmount(p.Asset, min(left, instruction.MaxQuantity)), "", ""}
+			if instruction.IsCurrency(p.Asset) {
+				legs = []string{"", "", legs[0], legs[1]}
+			}
+			rows = append(rows, append([]string{fmt.Sprintf("%s%08d", l.refs, len(rows)), instruction.TakeOver.String(), to,
+				from, statement.Harmless(p.Account), to, statement.Harmless(name)}, legs...))
 		}
-		rows = append(rows, append([]string{fmt.Sprintf("%s%08d", l.refs, len(rows)), instruction.TakeOver.String(), to,
-			from, statement.Harmless(p.Account), to, statement.Harmless(name)}, legs...))
 	}
 	if len(rows) == 1 && hasAliases {
 		return fmt.Errorf("--accounts: none that fits holds anything. Others have aliases, which only %s/A.* or the alias itself fits", from)

@@ -39,9 +39,6 @@ func TestAPageOfPledgesHasManyAccounts(t *testing.T) {
 }
 
 func TestATakeOverListHasEveryPositionInLinesThatSubmitTakes(t *testing.T) {
-	if openbug.Fails(t, 1476, `(?s)a long name stops the list.*a line has the quantity`) {
-		return
-	}
 	l := takeOverList{accounts: instruction.Account{Member: 11, ID: "*"}, successor: 12, refs: "TO-", prefix: "11-"}
 	var list strings.Builder
 	if err := l.write(&list, []client.Position{{Account: strings.Repeat("N", 35), Asset: apitest.Bond, Quantity: 1}}); err != nil {
@@ -50,6 +47,12 @@ func TestATakeOverListHasEveryPositionInLinesThatSubmitTakes(t *testing.T) {
 	must.Succeed(t, l.write(&list, []client.Position{{Account: "N", Asset: apitest.Bond, Quantity: 2e18}}))
 	if strings.Contains(list.String(), "2000000000000000000") {
 		t.Error("a line has the quantity 2e18, and an instruction must have under 1e18")
+	}
+	if strings.Count(list.String(), ",999999999999999999,") != 2 || !strings.Contains(list.String(), apitest.Bond+",2,") {
+		t.Errorf("the lines don't add up to the position:\n%s", &list)
+	}
+	if long := strings.Repeat("N", 35); shortened(long+"1") == shortened(long+"2") {
+		t.Error("two accounts become one")
 	}
 }
 

@@ -1,13 +1,11 @@
 # Bug 1476: one long name or large position stops a whole `take-over-list`
 
-**Open.** No fix has been tried yet.
-
 **Found by** independent model-run tests as a user and of the limits.
 
 **How it showed.** An account of 35 characters fails the command, whatever the prefix. A position of 10^18 or more gives a line that has `submit` refuse the whole file.
 
 **Cause.** `takeOverList.write` returns at the first name that is too long, and writes one line for each position.
 
-**A likely fix.** Shorten such a name with a digest, and split such a position over several lines.
+**Fix.** Such a name is cut, and ends in 64 bits of its digest. Such a position takes several lines.
 
-**Test.** `TestATakeOverListHasEveryPositionInLinesThatSubmitTakes` is expected to fail.
+**Test.** `TestATakeOverListHasEveryPositionInLinesThatSubmitTakes`. Both cases pass.

@@ -62,6 +62,9 @@ type key struct {
 	receives         bool
 	isin             string
 	quantity, amount uint64
+	// The rest is only in the keys by which a whole index finds a side that matches.
+	fromAccount, toAccount, commonRef string
+	hasCommonRef                      bool
 }
 
 type name struct {
@@ -81,9 +84,18 @@ func NewWholeIndex(settlement genesis.Settlement) *Index {
 	return x
 }
 
-func keysOf(in *instruction.Instruction, receives bool) [3]key {
-	from, to := in.From.Member, in.To.Member
-	return [3]key{{from, to, receives, in.ISIN, in.Quantity, 0}, {from, to, receives, in.ISIN, 0, in.Amount}, {from, to, receives, "", in.Quantity, in.Amount}}
+// keysOf returns the keys under which a side is kept. A whole index keeps it among all with its delivery, and among those
+// that also have its common ref, or lack one as it does.
+func (x *Index) keysOf(in *instruction.Instruction, receives bool) []key {
+	full := key{from: in.From.Member, to: in.To.Member, receives: receives, isin: in.ISIN, quantity: in.Quantity, amount: in.Amount}
+	first, second, third := full, full, full
+	if first.amount, second.quantity, third.isin = 0, 0, ""; !x.isWhole {
+		return []key{first, second, third}
+	}
+	first.fromAccount, first.toAccount = in.From.ID, in.To.ID
+	second = first
+	second.commonRef, second.hasCommonRef = in.Schedule.Matching.CommonRef, true
+	return []key{first, second}
 }
 
 // IsPartial reports whether the index has left out a side because it was full.
@@ -97,7 +109,7 @@ func (x *Index) Add(in *instruction.Instruction) {
 		x.isPartial = true
 		return
 	}
-	for _, k := range keysOf(in, in.Kind.Receives()) {
+	for _, k := range x.keysOf(in, in.Kind.Receives()) {
 		if x.sides[k] == nil {
 			x.sides[k] = map[name]*instruction.Instruction{}
 		}
@@ -117,7 +129,7 @@ func (x *Index) Remove(in *instruction.Instruction) {
 		delete(x.held, own)
 		x.counts[own.sender]--
 	}
-	for _, k := range keysOf(in, in.Kind.Receives()) {
+	for _, k := range x.keysOf(in, in.Kind.Receives()) {
 		if delete(x.sides[k], own); len(x.sides[k]) == 0 {
 			delete(x.sides, k)
 		}
@@ -126,7 +138,7 @@ func (x *Index) Remove(in *instruction.Instruction) {
 
 // Nearest returns the other side that differs from an instruction in the fewest terms, or nil if none comes near.
 func (x *Index) Nearest(in *instruction.Instruction) (nearest *Miss) {
-	for _, k := range keysOf(in, !in.Kind.Receives()) {
+	for _, k := range x.keysOf(in, !in.Kind.Receives()) {
 		for _, other := range x.sides[k] {
 			if miss := (&Miss{other, x.differences(in, other)}); len(miss.Differs) > 0 && len(miss.Differs) <= maxDifferences && miss.isNearerThan(nearest) {
 				nearest = miss
@@ -138,9 +150,17 @@ func (x *Index) Nearest(in *instruction.Instruction) (nearest *Miss) {
 
 // Find looks for another side that an instruction would match once adapt has changed it. It returns both, or a nil other.
 func (x *Index) Find(in *instruction.Instruction, adapt func(other *instruction.Instruction) instruction.Instruction) (adapted instruction.Instruction, other *instruction.Instruction) {
-	for _, other := range x.sides[keysOf(in, !in.Kind.Receives())[0]] {
-		if adapted := adapt(other); len(x.differences(&adapted, other)) == 0 {
-			return adapted, other
+	keys := x.keysOf(in, !in.Kind.Receives())
+	if x.isWhole && in.Schedule.Matching.CommonRef != "" {
+		keys[0], keys[1].commonRef = keys[1], ""
+	} else {
+		keys = keys[:1]
+	}
+	for _, k := range keys {
+		for _, other := range x.sides[k] {
+			if adapted := adapt(other); len(x.differences(&adapted, other)) == 0 {
+				return adapted, other
+			}
 		}
 	}
 	return *in, nil

@@ -6,7 +6,6 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
-	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 func side(kind instruction.Kind, ref string, change func(*instruction.Instruction)) *instruction.Instruction {
@@ -46,9 +45,6 @@ func TestTheNearestSideIsFoundAmongManyWithWhatDiffers(t *testing.T) {
 }
 
 func TestFindingASideAmongLikeOnesComparesFew(t *testing.T) {
-	if openbug.Fails(t, 1474, "comparisons for") {
-		return
-	}
 	const sides = 500
 	withDeal := func(i int) func(*instruction.Instruction) {
 		return func(in *instruction.Instruction) { in.Schedule.Matching.CommonRef = fmt.Sprint("deal-", i) }
