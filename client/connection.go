@@ -60,11 +60,16 @@ type Connection struct {
 }
 
 // Connect returns a Connection to any node, listed in the client's options or not.
-func (c *Client) Connect(node Node) *Connection {
+func (c *Client) Connect(node Node) *Connection { return c.connect(node, true) }
+
+// connectKnown is Connect, but asks for no handovers if the node shows a key that the client doesn't know.
+func (c *Client) connectKnown(node Node) *Connection { return c.connect(node, false) }
+
+func (c *Client) connect(node Node, mayLearn bool) *Connection {
 	n := &Connection{client: c}
 	n.ctx, n.close = context.WithCancel(c.ctx)
 	base, observer, _ := parseAddress(node.Address) // Every call reports a bad address.
-	handshake := access.KeyTLS(func(key genesis.Key) error { return n.identify(node, key) })
+	handshake := access.KeyTLS(func(key genesis.Key) error { return n.identify(node, key, mayLearn) })
 	if observer != nil {
 		handshake, n.identified, n.identity = access.ObserverTLS(*observer), true, access.ObserverNumber(*observer)
 	}
@@ -152,9 +157,9 @@ func (n *Connection) dial(ctx context.Context, network, address string) (net.Con
 
 // identify checks the key that a node shows in its handshake, and ties the connection to the first validator that
 // answers. So after a reconnection, a token that was made for that validator is never shown to another.
-func (n *Connection) identify(node Node, key genesis.Key) error {
+func (n *Connection) identify(node Node, key genesis.Key, mayLearn bool) error {
 	validator, name, err := n.client.holderOf(key)
-	if err != nil { // The node may have joined, or replaced its key, since the client's latest handover.
+	if err != nil && mayLearn { // The node may have joined, or replaced its key, since the client's latest handover.
 		n.client.fetchFromStranger(n.ctx, node.Address)
 		validator, name, err = n.client.holderOf(key)
 	}

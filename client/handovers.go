@@ -83,6 +83,8 @@ func (n *Connection) FetchHandovers(ctx context.Context) error {
 		}
 		if err := n.take(ctx, page); errors.Is(err, epoch.ErrUnknownKind) {
 			return fmt.Errorf("this client is too old for the chain: %w", err)
+		} else if errors.Is(err, errRestartDenied) || err != nil && cmp.Or(ctx.Err(), c.ctx.Err()) != nil {
+			return err
 		} else if err != nil {
 			return fmt.Errorf("%w: %w", ErrForged, err)
 		} else if err := c.stopIfRestarted(); err != nil {

@@ -64,14 +64,14 @@ func (n *Connection) take(ctx context.Context, page *v1.ListHandoversResponse) e
 	for _, handover := range page.Handovers {
 		list = append(list, handover.GetProof())
 	}
-	err := n.client.receipts.Extend(list...)
+	err := n.client.extend(ctx, list)
 	if !errors.Is(err, epoch.ErrOtherBase) && !errors.Is(err, epoch.ErrConflict) {
 		return err
 	}
 	if list, failure := n.findRestart(ctx); failure != nil {
 		return errors.Join(err, failure)
 	} else if list != nil {
-		return n.client.receipts.Extend(list...)
+		return n.client.extend(ctx, list)
 	}
 	return err
 }

@@ -6,6 +6,8 @@ import (
 	"io"
 	"path/filepath"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
@@ -299,6 +301,38 @@ func TestWhatWasCheckedOnALostChainPaysOnceOnTheKeptOne(t *testing.T) {
 		}
 		if MadeUpAt(fresh) < instruction.CheckedAt(1, 120) {
 			t.Errorf("%q names no restart", fresh)
+		}
+	})
+}
+
+// Bug 1485. One node of four has a restart, which a revoked key may have helped to sign.
+func TestOneNodesRestartStopsNoDeskOfASoundChain(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		sound, rogue := startChain(t, 4), startChain(t, 4)
+		id := rogue.Restart()
+		sound.Run(testInterval)
+		rogue.Run(testInterval)
+		var warned atomic.Bool
+		desk := Options{Genesis: sound.Genesis, Nodes: slices.Concat(nodesOf(rogue)[:1], nodesOf(sound)[1:]), Handovers: filepath.Join(t.TempDir(), "handovers.json")}
+		desk.Warn = func(err error) { warned.CompareAndSwap(false, strings.Contains(err.Error(), id.String())) }
+		c := startClient(t, desk)
+		must.Succeed(t, c.FetchHandovers(testContext(t)))
+		paid := must.Get(c.Transfer(testContext(t), sound.Transfer("paid", 1)))
+		c.Close()
+		c = startClient(t, desk)
+		if _, err := c.Verifier().Verify(paid.Compact()); err != nil || !warned.Load() {
+			t.Errorf("its receipt gives %v, and it was warned: %v", err, warned.Load())
+		}
+		c.Close()
+
+		for name, nodes := range map[string][]Node{"half of stake has it": slices.Concat(nodesOf(rogue)[:2], nodesOf(sound)[2:]), "too few answer": nodesOf(rogue)[:1]} {
+			c = startClient(t, Options{Genesis: sound.Genesis, Nodes: nodes})
+			if err := c.FetchHandovers(testContext(t)); !isStopped(err) {
+				t.Errorf("%s, and the desk gets %v", name, err)
+			}
+			if _, err := c.Verifier().Verify(paid.Compact()); !errors.As(err, new(*receipt.UnprovenError)) {
+				t.Errorf("%s, and its receipt gives %v", name, err)
+			}
 		}
 	})
 }

@@ -86,7 +86,7 @@ func (c *Client) inquireSimulated(q *inquiry) {
 
 // Connected gives the key that the node has shown in its handshake.
 func (s SimulatedLink) Connected(key genesis.Key) {
-	if err := s.link.connection.identify(s.link.node.Node, key); err != nil {
+	if err := s.link.connection.identify(s.link.node.Node, key, true); err != nil {
 		s.Fail(err)
 	}
 }

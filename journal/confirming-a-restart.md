@@ -4,7 +4,7 @@
 
 | Question | Options | Why this one |
 |---|---|---|
-| When a verifier believes a restart | All of it once it is confirmed; or its refusals at once | Until the owner confirmed it, `verify` would go on passing the undone receipts. A refusal misleads nobody, so the restart is saved at once, and only the new table waits. |
+| When a verifier believes a restart | All of it once it is confirmed; or its refusals at once | Until the owner confirmed it, `verify` would go on passing the undone receipts. A refusal misleads nobody, so the restart is saved at once, and only the new table waits. Since [bug 1485](bugs/bug-1485-a-revoked-key-signs-a-restart.md) that refusal says "unproven", and a client first asks the relays. |
 | Where the confirmation is | In `handovers.json`; in the cache; or in a file of its own | The manual tells people to copy handovers from anyone, and to delete the cache at will. |
 | A restart that is confirmed and missing | Carry on; or believe nothing | Otherwise a lost `handovers.json` and one node of the old chain would bring the undone receipts back. |
 | A client that is running | Unwind its floor, tails, open trades and refs; or stop for good | The rule above means that a confirmed client has verified nothing before it has the restart. So no client has anything to unwind. |

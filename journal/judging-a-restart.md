@@ -9,7 +9,7 @@
 | The operators afterwards | The latest; or the base's | The kept ledger may lack the latest as members, or have other keys for them. |
 | When to carry | Always; or only if more than stakes changed | Release 0.3 can then still read the commonest restarts. |
 | Receipts below the list | Commit to the whole chain; doubt all after any loss; or mark an untraced list | No receipt has a path to such a commitment, so none that exists could use it. Doubting all would void every old receipt after every loss. |
-| The mark | A new field; name the first lost block if traced; or name the common height as lost if not | A field breaks older desks. We built the second first, and it made receipts from before each of release 0.3's traced forks unproven. The third is an ordinary entry to an older reader. |
+| The mark | A new field; name the first lost block if traced; or name the common height as lost if not | A field breaks older desks. We built the second first, and it made receipts from before each of release 0.3's traced forks unproven. The third passed an undone receipt below a short list of release 0.3. So a traced restart now has an entry that names no block, which is an ordinary one to an older reader, and all others are doubted. |
 | A restored backup that meets a restart | Wait for `install`; or take it | It has no record, and has neither voted nor served a desk. Waiting would make every old backup need the restart's file for ever (bug 708). |
 | A base far in the future | | It gives up no final block, and yet takes the chain over. So a validator that sees the chain move takes no peer's restart at all. |
 

@@ -32,9 +32,15 @@ type UnprovenError struct {
 	// IsUnlisted is set if the signatures are sound, but the block is below those that the restart lists: see MayGoDeeper.
 	// Otherwise the proof rests on later blocks, which are lost, and nothing in it has been checked.
 	IsUnlisted bool
+	// IsUnconfirmed is set if the restart would give it up, but the owner has not confirmed that one.
+	IsUnconfirmed bool
 }
 
 func (e *UnprovenError) Error() string {
+	if e.IsUnconfirmed {
+		return fmt.Sprintf("its proof is of height %d, and may have been undone by the restart %v, which you have not confirmed. "+
+			"If the operators have announced this very id, run: tidewater restart confirm %[2]v", e.Height, e.ID)
+	}
 	why := "only a later block proves it, and that was lost in"
 	if e.IsUnlisted {
 		why = "it may be of the chain that was lost, since it is older than the blocks that are listed in"
@@ -57,6 +63,9 @@ func (v *Verifier) judge(proof *chain.Finality) error {
 		case fate == chain.Unproven && slices.ContainsFunc(proof.Headers, loses):
 			return &UnprovenError{Restart: restart, Height: header.Height}
 		case fate == chain.GivenUp && (loses(*header) || !chain.IsClosing(header.Height) && loses(proof.Headers[1])):
+			if !v.IsConfirmed(restart.ID) { // A key that the ledger has revoked may have signed it.
+				return &UnprovenError{Restart: restart, Height: header.Height, IsUnconfirmed: true}
+			}
 			return &GivenUpError{restart, header.Height}
 		}
 	}
@@ -93,5 +102,5 @@ func (b *Block) CheckListed() error {
 	if b.unlistedIn == nil {
 		return nil
 	}
-	return &UnprovenError{*b.unlistedIn, b.Height, true}
+	return &UnprovenError{Restart: *b.unlistedIn, Height: b.Height, IsUnlisted: true}
 }

@@ -16,9 +16,9 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/storage/durable"
 )
 
-// A restart is a handover that the operators sign in place of the old table, and it may undo receipts. So the two things
-// that it says are believed at different times. That blocks are given up is believed at once, since refusing a proof can't
-// mislead anyone. That its base and the new table's blocks are final is believed only once the owner has confirmed it.
+// A restart is a handover that the operators sign in place of the old table, and it may undo receipts. A verifier can't
+// tell whether the ledger still takes those operators' word. So until its owner has confirmed the restart, it passes neither a
+// block that this would give up nor one of the new table, and calls neither false.
 
 // ErrGivenUp means that a proof is of a chain that a restart has given up. What it says did not happen, unless another
 // proof shows it.
@@ -92,11 +92,14 @@ func RestartOf(history *epoch.History, handover *epoch.Handover) Restart {
 // verifier believes no proof. Call it before the verifier is used.
 func (v *Verifier) Confirm(ids ...genesis.Hash) {
 	for _, id := range ids {
-		if !slices.Contains(v.confirmed, id) {
+		if !v.IsConfirmed(id) {
 			v.confirmed = append(v.confirmed, id)
 		}
 	}
 }
+
+// IsConfirmed reports whether Confirm has been given a restart's id.
+func (v *Verifier) IsConfirmed(id genesis.Hash) bool { return slices.Contains(v.confirmed, id) }
 
 // Confirmed counts the restarts that are confirmed. Whatever the verifier accepts is of the chain that has had just those.
 func (v *Verifier) Confirmed() int { return len(v.confirmed) }

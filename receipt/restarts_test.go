@@ -14,7 +14,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
-	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 // A restartStep starts a new verifier, with some restarts confirmed, or gives the last one handovers or a proof.
@@ -50,7 +49,7 @@ func TestSharedRestarts(t *testing.T) {
 	var steps []restartStep
 	if *update {
 		s := &forkedChain{t: t}
-		for _, add := range []func(){s.fork, s.forgingOperators, s.falseRestarts, s.rivalHandovers, s.replacedOperators, s.runningChange, s.lostWitnesses, s.shortList, s.carriedKeys, s.unlistedHistory} {
+		for _, add := range []func(){s.fork, s.forgingOperators, s.falseRestarts, s.rivalHandovers, s.replacedOperators, s.runningChange, s.lostWitnesses, s.shortList, s.carriedKeys, s.unlistedHistory, s.unmarkedList} {
 			s.begin()
 			add()
 		}
@@ -137,7 +136,9 @@ func (s *forkedChain) show(name string, want verdict, compact []byte) {
 }
 
 func (s *forkedChain) fork() {
-	restart := s.SignRestart(s.History.Latest(), s.restart(func(r *epoch.Restart) { r.Lost = []epoch.LostBlock{{Height: 9, Block: s.lost[9].Hash()}} }), operators...)
+	restart := s.SignRestart(s.History.Latest(), s.restart(func(r *epoch.Restart) {
+		r.Lost = []epoch.LostBlock{r.TracedMark(), {Height: 9, Block: s.lost[9].Hash()}}
+	}), operators...)
 	common, kept, rival, beyond := s.receiptAt(s.kept, 3), s.receiptAt(s.kept, 5), s.receiptAt(s.lost, 5), s.receiptAt(s.lost, 9)
 	otherResults := s.receiptAt(append(s.kept[:6:6], s.Child(s.kept[5], chain.Results{Outcomes: s.tree.Root(), State: chain.Hash{9}})), 5)
 	statement := (&changingChain{forge: s.forge}).statement(9, 8, s.lost[8].Time, Position{"a", "USD", 500})
@@ -154,7 +155,7 @@ func (s *forkedChain) fork() {
 	s.show("a receipt of the new table, before the restart is known", tooShort, later)
 	s.show("a receipt that only the restart seals, before that is known", tooShort, vouched)
 	s.give("the restart", accepted, restart)
-	s.show("the lost chain's receipt, though the restart is not confirmed", givenUp, beyond)
+	s.show("the lost chain's receipt, while the restart is not confirmed", unproven, beyond)
 	s.show("a kept receipt, though the restart is not confirmed", accepted, kept)
 	s.show("a receipt of the new table, while the restart is not confirmed", unconfirmed, later)
 	s.show("a receipt that only the restart seals, while that is not confirmed", unconfirmed, vouched)
@@ -299,7 +300,7 @@ func (s *forkedChain) lostWitnesses() {
 	starting.Next = chain.Jointly(1)
 	onward, rival := s.grow(append(s.kept[:6:6], &starting), 8, 1), s.grow(append(s.kept[:4:4], &joint), 6, 2)
 	pastTheBase, ofTheRival := through(onward, 3), through(rival, 1)
-	restart := s.SignRestart(from, &epoch.Restart{Base: s.kept[4].Header, Lost: []epoch.LostBlock{{Height: 8, Block: onward[8].Hash()}}}, operators...)
+	restart := s.SignRestart(from, &epoch.Restart{Base: s.kept[4].Header, Lost: []epoch.LostBlock{{Height: 4}, {Height: 8, Block: onward[8].Hash()}}}, operators...)
 
 	s.afresh("a desk whose receipts are proven by later blocks", restart)
 	s.give("a restart that drops a change", accepted, restart)
@@ -329,6 +330,15 @@ func (s *forkedChain) shortList() {
 	pay := instruction.Instruction{Kind: instruction.Pay, From: instruction.Account{Member: 1, ID: "a"}, To: instruction.Account{Member: 2, ID: "b"}, Currency: "USD", Amount: 5}
 	paid, signature := (&changingChain{forge: s.forge}).ended(chain.Alone(0), 5, instruction.Settled, pay, ledgertest.Signer(1, 0))
 	s.steps = append(s.steps, restartStep{sharedStep: sharedStep{Name: "an authorisation below the list", Verdict: unproven, Authorisation: JoinAuthorisation(paid, signature, [][]byte{nil})}})
+}
+
+// Bug 1491: release 0.3 didn't say whether its list reached back to where the chains parted.
+func (s *forkedChain) unmarkedList() {
+	unmarked := s.SignRestart(s.History.Latest(), s.restart(func(r *epoch.Restart) { r.Lost = []epoch.LostBlock{{Height: 5, Block: s.lost[5].Hash()}} }), operators...)
+	s.afresh("a desk after a restart whose list has no mark", unmarked)
+	s.give("the restart without a mark", accepted, unmarked)
+	s.show("a receipt below the unmarked list", unproven, s.receiptAt(s.kept, 3))
+	s.show("a receipt in the unmarked list", accepted, s.receiptAt(s.kept, 5))
 }
 
 // Bug 1563: the block that proves a receipt by history is itself below the list.
@@ -396,9 +406,6 @@ func TestAFileOfHandoversConfirmsNothing(t *testing.T) {
 
 // Release 0.3 did not name the common height as lost when its list was too short.
 func TestAnUndoneReceiptBelowAShortListOfRelease03DoesNotVerify(t *testing.T) {
-	if openbug.Fails(t, 1491, "it is accepted") {
-		return
-	}
 	s := &forkedChain{t: t}
 	s.begin()
 	kept, undone := s.grow(s.kept, 8, 1), s.receiptAt(s.lost, 5)
@@ -406,7 +413,7 @@ func TestAnUndoneReceiptBelowAShortListOfRelease03DoesNotVerify(t *testing.T) {
 	restart, verifier := s.SignRestart(s.History.Latest(), terms, operators...), must.Get(NewVerifier(s.Genesis))
 	verifier.Confirm(restart.Change.Hash())
 	must.Succeed(t, verifier.Extend(restart.Append(nil)))
-	if _, err := verifier.Verify(undone); err == nil {
-		t.Error("it is accepted")
+	if _, err := verifier.Verify(undone); verdictOf(err) != unproven {
+		t.Errorf("the verifier says: %v", err)
 	}
 }

@@ -36,6 +36,8 @@ type Verifier struct {
 type proofName struct {
 	hash  [sha256.Size]byte
 	epoch uint32
+	// confirmed counts the confirmed restarts, which can change one too.
+	confirmed int
 }
 
 // NewVerifier returns a Verifier that trusts the genesis file, and nothing else. Whoever accepts a genesis file for the
@@ -124,7 +126,7 @@ func (v *Verifier) verifyParts(finality, inclusion []byte) (*Receipt, error) {
 // VerifyBlock checks a finality proof. However many callers present the same
 // proof, at once or soon after each other, the work is done once.
 func (v *Verifier) VerifyBlock(finality []byte) (*Block, error) {
-	name := proofName{sha256.Sum256(finality), v.Epoch()}
+	name := proofName{sha256.Sum256(finality), v.Epoch(), v.Confirmed()}
 	block, err := v.verdicts.get(name, maxCachedProofs, func() (*Block, error) { return v.check(bytes.Clone(finality), name.epoch) })
 	if err == nil {
 		err = v.checkRestarts(block)

@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/cli"
 	"github.com/tidewater-clearing/tidewater/internal/desk/drafts"
+	"github.com/tidewater-clearing/tidewater/internal/desk/receiptfile"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
@@ -50,7 +51,7 @@ func (d *delivery) send(command *cobra.Command, in instruction.Instruction, sign
 	return d.run(command, func(ctx context.Context, c *client.Client) error {
 		var err error
 		if in.Kind != instruction.Release { // That is signed at once, so that it lifts no hold that comes while no node is in reach.
-			err = c.Ready(ctx)
+			err = awaitRestarts(ctx, c)
 		}
 		again, makesUpRef := "run the same command again", in.Ref == ""
 		if err == nil && makesUpRef {
@@ -60,6 +61,9 @@ func (d *delivery) send(command *cobra.Command, in instruction.Instruction, sign
 		}
 		if err != nil {
 			return undecided(in.Ref, fmt.Errorf("nothing was sent: %w", err))
+		}
+		if err := d.voidIfUndone(ctx, c, &in, signers); err != nil {
+			return err
 		}
 		r, err := c.Instruct(ctx, &in, signers...)
 		r, err = d.leeway.FirstAnswer(ctx, c, signers, &in, r, err)
@@ -137,6 +141,9 @@ func (d *delivery) conclude(command *cobra.Command, c *client.Client, r *receipt
 }
 
 func (d *delivery) show(command *cobra.Command, c *client.Client, r *receipt.Receipt) error {
+	refused := receiptfile.Batch{}
+	d.refusals.Note(refused, r)
+	d.saveRefusals(refused)
 	var unprinted error
 	if d.json {
 		unprinted = cli.PrintJSON(command.OutOrStdout(), r)

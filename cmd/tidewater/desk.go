@@ -18,6 +18,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/cli"
 	"github.com/tidewater-clearing/tidewater/internal/desk/aliases"
+	"github.com/tidewater-clearing/tidewater/internal/desk/receiptfile"
 	"github.com/tidewater-clearing/tidewater/internal/node/config"
 	"github.com/tidewater-clearing/tidewater/keys"
 	"github.com/tidewater-clearing/tidewater/receipt"
@@ -45,6 +46,9 @@ type desk struct {
 	dropsAmendments bool
 	// confirming are restarts that count as confirmed, beside those that are saved.
 	confirming []genesis.Hash
+	// refusals and warn are set while a client runs.
+	refusals *receiptfile.Refusals
+	warn     func(error)
 }
 
 func (d *desk) addFlags(command *cobra.Command) {
@@ -105,6 +109,7 @@ func (d *desk) run(command *cobra.Command, act func(context.Context, *client.Cli
 		return d.withOwnFiles(err)
 	}
 	defer c.Close()
+	d.refusals, d.warn = receiptfile.RefusalsIn(filepath.Dir(d.handoversPath()), c.Verifier()), warn
 	ctx, cancel := context.WithTimeout(command.Context(), d.timeout)
 	defer cancel()
 	if err = d.read(ctx, command, c, act); err != nil && c.Err() != nil { // It has stopped at a restart.

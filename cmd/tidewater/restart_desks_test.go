@@ -173,6 +173,9 @@ func TestAfterARealForkEachDeskStopsListsWhatItLostAndSettlesItOnce(t *testing.T
 	n.fail("restart confirm "+strings.Repeat("0", 64), id)
 	n.running[theObserver].Wait()
 	n.fail("node --home "+theObserver, "restart confirm "+id)
+	n.fail("verify lost.jsonl positions.json statement.json signed.json again.json", "NOT VERIFIED: unproven", "restart confirm "+id, "7 of 7 did not verify")
+	_, advice, _ := strings.Cut(n.read(theObserver+".log"), "run: tidewater ") // It shares the desks' files.
+	n.succeed(advice)
 	// again.json is of T-500, which is lost. But it is a receipt by history, so it names no block of its own, and a kept transfer's
 	// can look just the same (bug 1492). Only the member's history tells, so "restart lost" must list it by that file alone.
 	for proof, verdict := range map[string]string{"lost.jsonl": "given up", "positions.json": "given up", "statement.json": "given up", "signed.json": "given up", "again.json": "unproven"} {
@@ -180,8 +183,6 @@ func TestAfterARealForkEachDeskStopsListsWhatItLostAndSettlesItOnce(t *testing.T
 			t.Errorf("%s has status %d:\n%s", proof, status, output)
 		}
 	}
-	_, advice, _ := strings.Cut(n.read(theObserver+".log"), "run: tidewater ") // It shares the desks' files.
-	n.succeed(advice)
 	n.succeed("verify common.jsonl kept.jsonl")
 
 	rows := strings.Split(exported, "\n")

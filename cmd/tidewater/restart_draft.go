@@ -46,7 +46,7 @@ Running it again keeps the time at which the desks' wait ends.`,
 	flags.SortFlags = false
 	flags.StringArrayVar(&d.receipts, "receipt", nil, "a desk's receipt or statement, as a `FILE` or a folder of them; may be repeated")
 	flags.BoolVar(&d.options.RetireAbsent, "retire-absent", false, "take the stake of every validator that has given no file")
-	flags.StringArrayVar(&d.stakes, "stake", nil, "set a validator's stake, as `NAME=STAKE`; may be repeated")
+	flags.StringArrayVar(&d.stakes, "stake", nil, "set a validator's stake, as `NAME=STAKE`, where its number may stand for its name; may be repeated")
 	flags.StringVar(&d.options.Keep, "keep", "", "after a fork, keep the chain of the relay that wrote this `HALT-FILE`")
 	flags.BoolVar(&d.options.DeclareLoss, "declare-loss", false, "give up the blocks that can't be kept, with their receipts")
 	flags.DurationVar(&d.wait, "wait", 30*time.Minute, "how long desks have to show receipts, before operators may sign")

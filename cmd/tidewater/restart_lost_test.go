@@ -1,6 +1,7 @@
 package main
 
 import (
+	"net/http"
 	"regexp"
 	"strings"
 	"testing"
@@ -8,7 +9,6 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/cli/clitest"
 	"github.com/tidewater-clearing/tidewater/internal/testkit"
-	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 // restartFromBackup does some work after a backup of every ledger, and then has a restart undo it.
@@ -45,6 +45,7 @@ func TestAfterARestartWhatWasRefusedOrCancelledStaysSo(t *testing.T) {
 		d.succeed("cancel --target CANCELLED --receipt receipts/cancel.json" + key)
 	})
 	d.succeed("pay --ref COVER --from 2/1 --to 3/1 --currency USD --amount 100 --key members/2.key --timeout 3m")
+	d.shell("rm refusals-*.log") // The desk goes on from another machine, with only its receipts.
 
 	for range 2 { // This file has had no renewal.
 		d.fail("submit monday.csv --receipts monday.jsonl"+key, "short of cash", "1 refused")
@@ -64,11 +65,34 @@ func TestAfterARestartWhatWasRefusedOrCancelledStaysSo(t *testing.T) {
 	}
 }
 
+// Bug 1488.
+func TestADeskThatKeepsNoReceiptsPaysNothingTwiceIfItSendsAllAgain(t *testing.T) {
+	d := foundDisaster(t, 250, 25, 25, 25, 25)
+	d.start(d.homes...)
+	const key, terms = " --key members/3.key", " --from 3/1 --to 4/1 --currency USD --amount 10000001"
+	const served = `[{"ref":"SERVED","kind":"PAY","from_member":3,"from_account":"1","to_member":4,"to_account":"1","currency":"USD","amount":1000000100}]`
+	clitest.WriteText(t, d.dir, "monday.csv", "ref,kind,from_member,from_account,to_member,to_account,currency,amount\nFILED,PAY,3,1,4,1,USD,10000001.00\n")
+	sendAll := func() {
+		service := startService(t, d.dir, key+" --timeout 3m")
+		service.expect("/v1/instructions", served, http.StatusOK, `"outcome":"short of cash"`)
+		d.fail("submit monday.csv"+key, "short of cash", "1 refused")
+		d.fail("pay --ref TYPED"+terms+key, "refused: short of cash")
+		d.fail("pay --ref VOIDED"+terms+key, "refused")
+		d.fail("pay --ref KEPT"+terms+key, "refused: short of cash")
+	}
+	d.fail("pay --ref KEPT --timeout 3m"+terms+key, "short of cash")
+	d.restartFromBackup(func() {
+		d.succeed("void --ref VOIDED --timeout 3m" + key)
+		sendAll()
+	})
+	d.succeed("pay --ref COVER --from 2/1 --to 3/1 --currency USD --amount 100 --key members/2.key --timeout 3m")
+	sendAll()
+	d.succeed("pay --ref RETRY" + terms + key)
+}
+
+// Bug 1496.
 func TestADeskHasTimeToRenewAHoldAfterARestart(t *testing.T) {
 	testkit.Slow(t)
-	if openbug.MayFail(t, 1496, "before its desk could hold it again") {
-		return
-	}
 	d := foundDisaster(t, 250, 25, 25, 25, 25)
 	d.start(d.homes...)
 	const key = " --key members/3.key"

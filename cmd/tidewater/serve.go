@@ -38,8 +38,9 @@ func newServeCommand() *cobra.Command {
 		Long: `Take instructions as JSON over HTTP, sign and submit them, and verify each answer, until interrupted.
 One stream has every status and movement, and goes on from a cursor. /v1/openapi.json describes the calls.
 
-Whoever has the credential can do all that the keys can. The service stores nothing, so it may be
-killed at any moment: send the same request again, and nothing settles twice.`,
+Whoever has the credential can do all that the keys can. The service may be killed at any moment: send the
+same request again, and nothing settles twice. It stores only its refusals, beside handovers.json, so that a restart of the
+network can't undo them.`,
 		Example: "  tidewater serve --key desk.key --credential serve.secret",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {

@@ -52,7 +52,7 @@ After an interruption, run the same command again: no line can settle twice, and
 first receipt. That is also how to learn what became of those that stayed open. The exit status
 is 0 only if every line settled or is open, and 3 if any is undecided.
 A VOID counts as settled if the command void would succeed. A line stays refused if a restart has
-undone its refusal, and --receipts has that.`,
+undone its refusal, which is noted beside handovers.json, and in --receipts.`,
 		Example: "  tidewater submit monday.csv --key desk.key --receipts monday.jsonl",
 		Args:    cobra.ExactArgs(1),
 		RunE:    func(command *cobra.Command, paths []string) error { return f.submit(command, paths[0]) },
@@ -87,7 +87,8 @@ type fileSubmission struct {
 	signer instruction.Signer
 	tally  tally
 	// undone has the outcomes of the lines whose refusals a restart has given up, by their indexes.
-	undone map[int]instruction.Outcome
+	undone  map[int]instruction.Outcome
+	refused receiptfile.Batch
 	// If receipts are kept, they go into either allReceipts or folder.
 	allReceipts *receiptfile.Writer
 	folder      *receiptfile.Folder
@@ -161,12 +162,9 @@ func (f *fileSubmission) submit(command *cobra.Command, path string) (err error)
 }
 
 func (f *fileSubmission) prepare(ctx context.Context, c *client.Client, lines []bulk.Line) error {
-	err := c.Ready(ctx)
-	if v := c.Verifier(); err == nil && v.Confirmed() > len(v.Restarts()) {
-		err = c.FetchHandovers(ctx)
-	}
+	err := awaitRestarts(ctx, c)
 	if err == nil {
-		f.undone, err = voidUndoneRefusals(c.Verifier(), f.receipts, lines)
+		f.undone, err = f.voidUndoneRefusals(c.Verifier(), lines)
 	}
 	if err == nil {
 		err = meetEarlierSides(ctx, c, f.signer, lines)
@@ -183,6 +181,8 @@ func (f *fileSubmission) send(ctx context.Context, c *client.Client, lines []bul
 	for i := range lines {
 		f.tally.Lines[i] = lineOutcome{Line: lines[i].Number, Ref: lines[i].Instruction.Ref, Outcome: "unknown"}
 	}
+	f.refused = receiptfile.Batch{}
+	defer f.saveRefusals(f.refused)
 	var voids []bulk.Answer
 	err := bulk.Send(ctx, c, lines, f.options, func(answer bulk.Answer) error {
 		if lines[answer.Index].Instruction.Kind == instruction.Void {
@@ -293,7 +293,8 @@ func (f *fileSubmission) note(answer bulk.Answer) error {
 func (f *fileSubmission) noteVoids(ctx context.Context, c *client.Client, lines []bulk.Line, answers []bulk.Answer) (err error) {
 	verdicts, t := f.judgeVoids(ctx, c, lines, answers), &f.tally
 	for i, answer := range answers {
-		if answer.Err != nil {
+		_, isUndone := f.undone[answer.Index]
+		if answer.Err != nil || isUndone && answer.Receipt.Instruction.Kind != instruction.Void && receiptfile.IsRefusal(answer.Receipt) { // That was kept.
 			err = cmp.Or(err, f.note(answer))
 			continue
 		}
@@ -306,8 +307,8 @@ func (f *fileSubmission) noteVoids(ctx context.Context, c *client.Client, lines 
 		if verdict != nil {
 			line.Outcome, line.FirstOutcome, line.Error = errNotVoided.Error(), line.Outcome, strings.TrimPrefix(verdict.Error(), errNotVoided.Error()+": ")
 			t.Refused, t.unvoided = t.Refused+1, t.unvoided+1
-		} else if was, isUndone := f.undone[answer.Index]; isUndone {
-			line.Outcome, line.Error = was.String(), "that was before the restart, and a void was sent in its place so that nothing is paid twice"
+		} else if isUndone {
+			line.Outcome, line.Error = f.undone[answer.Index].String(), voidedInstead
 			t.Refused++
 		} else {
 			t.Settled++
@@ -354,6 +355,9 @@ func (f *fileSubmission) judgesOf(ctx context.Context, c *client.Client, lines [
 }
 
 func (f *fileSubmission) keep(line *lineOutcome, r *receipt.Receipt) error {
+	if r != nil {
+		f.refusals.Note(f.refused, r)
+	}
 	if r != nil && f.allReceipts != nil {
 		return receiptsNotKept(f.allReceipts.Add(r))
 	} else if r != nil && f.folder != nil {

@@ -1,12 +1,15 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
+	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/desk/bulk"
 	"github.com/tidewater-clearing/tidewater/internal/desk/receiptfile"
@@ -14,26 +17,76 @@ import (
 )
 
 // A restart frees the ref of a refusal that it gives up. But the desk was told to try again under a new ref, so the old line
-// would now pay twice. If the file's own receipts show such a refusal, a void is sent in the line's place.
+// would now pay twice. If the desk's notes or the file's own receipts show such a refusal, a void is sent in the line's place.
 
 type senderAndRef struct {
 	sender uint64
 	ref    string
 }
 
+const voidedInstead = "that was before the restart, and a void was sent in its place so that nothing is paid twice"
+
+// awaitRestarts returns once the client is ready, and has every restart that is confirmed.
+func awaitRestarts(ctx context.Context, c *client.Client) error {
+	err := c.Ready(ctx)
+	if v := c.Verifier(); err == nil && v.Confirmed() > len(v.Restarts()) {
+		if err = c.FetchHandovers(ctx); err == nil && v.Confirmed() > len(v.Restarts()) {
+			return errors.New("no node that has answered has the restart that you have confirmed")
+		}
+	}
+	return err
+}
+
+// saveRefusals only warns if it fails, since the refusals stand all the same.
+func (d *desk) saveRefusals(batch receiptfile.Batch) {
+	if err := d.refusals.Save(batch); err != nil {
+		d.warn(fmt.Errorf("a refusal was not noted, so void its ref yourself after any restart of the network, or give --handovers in a directory that you can write: %w", err))
+	}
+}
+
+// voidIfUndone is voidUndoneRefusals for one instruction. It returns nil if that may be sent.
+func (d *delivery) voidIfUndone(ctx context.Context, c *client.Client, in *instruction.Instruction, signers []instruction.Signer) error {
+	was, isUndone, err := d.refusals.Undone(in)
+	if err != nil {
+		return undecided(in.Ref, fmt.Errorf("nothing was sent: %w", err))
+	}
+	sender := slices.IndexFunc(signers, func(signer instruction.Signer) bool { return signer.Member == in.Sender() })
+	if !isUndone {
+		return nil
+	} else if sender < 0 {
+		return undecided(in.Ref, fmt.Errorf("nothing was sent, since it was %q before the restart, and may have been paid under another ref: have its sender void it", was.String()))
+	}
+	r, err := c.Void(ctx, signers[sender], in.Ref)
+	if err != nil {
+		return undecided(in.Ref, fmt.Errorf("it was %q before the restart, and the void in its place has no answer, so run the same command again: %w", was.String(), err))
+	} else if r.Instruction.Kind != instruction.Void { // The kept chain has used the ref, and will say how.
+		return nil
+	}
+	return errors.Join(fmt.Errorf("refused: %v: %s", was, voidedInstead), saveJSON(d.receipt, r))
+}
+
 // voidUndoneRefusals replaces those lines, and returns the outcome that each had, by its index.
-func voidUndoneRefusals(verifier *receipt.Verifier, receipts string, lines []bulk.Line) (map[int]instruction.Outcome, error) {
-	if receipts == "" || len(verifier.Restarts()) == 0 {
+func (f *fileSubmission) voidUndoneRefusals(verifier *receipt.Verifier, lines []bulk.Line) (_ map[int]instruction.Outcome, err error) {
+	if len(verifier.Restarts()) == 0 {
 		return nil, nil
 	}
-	last, err := lastOutcomesIn(receipts)
-	if err != nil {
-		return nil, err
+	var last map[senderAndRef]keptOutcome
+	if f.receipts != "" {
+		if last, err = lastOutcomesIn(f.receipts); err != nil {
+			return nil, err
+		}
 	}
 	voided := map[int]instruction.Outcome{}
 	for i := range lines {
 		in := &lines[i].Instruction
 		kept, isKnown := last[senderAndRef{in.Sender(), in.Ref}]
+		if was, isUndone, err := f.refusals.Undone(in); err != nil {
+			return nil, err
+		} else if isUndone && (!isKnown || kept.refusal != nil) {
+			voided[i] = was
+			lines[i].Void()
+			continue
+		}
 		if !isKnown || kept.refusal == nil || in.Kind == instruction.Void {
 			continue
 		}

@@ -39,7 +39,8 @@ func newVerifyCommand() *cobra.Command {
 		Long: `Verify receipts against the genesis file, and print what each proves. No node is asked. If the validators'
 table has changed, that also takes handovers.json, which is looked for beside the genesis file. A proof of
 a chain that a restart has given up is refused, once that file has the restart: "tidewater handovers" fetches it.
-One that the restart may have kept or undone is "unproven", and a party to it must ask a node again.
+It is "given up" once you have confirmed that restart, and "unproven" until then. So is one that the restart may have
+kept or undone, and a party to that must ask a node again.
 
 A receipt is a JSON file or the compact form that the API gives; - reads standard input.
 A file may hold many, one to a line, as "tidewater submit --receipts FILE.jsonl" writes them.

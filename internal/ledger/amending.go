@@ -82,7 +82,7 @@ func (r *registry) authorise(in *instruction.Instruction) error {
 func (x *execution) followHeader() {
 	x.amending = amendments.Block{Pending: x.amendments, Members: x.present(), Scheme: x.ledger.Scheme, Height: x.Height, Time: x.block.Time}
 	if x.block.Restart != nil {
-		x.amending.FollowRestart(x.block.Restart)
+		x.amending.FollowRestart(x.block.Restart, x.block.RestartTerms)
 	}
 	retired := x.amending.FollowHeader(x.block.Starts, x.block.Retires) || x.block.Restart != nil
 	x.amendments = x.amending.Pending

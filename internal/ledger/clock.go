@@ -126,6 +126,9 @@ func (at *layer) describeClock() Clock {
 
 // beginBlock is what a block does before its instructions.
 func (x *execution) beginBlock() {
+	if until := x.heldBackUntil(); until != 0 {
+		x.holdBack(until)
+	}
 	if x.runClockTo(state.BlockBegins); x.Overtaking {
 		begins := x.Retract()
 		hazards := trades.Hazards{Record: x.paying.NextClaims(), Repayment: x.payouts.NextRepayment(), CutOff: x.Hours().NextCutOff(x.Clock - 1)}
@@ -156,6 +159,10 @@ func (x *execution) endBlock() {
 // runClockTo puts the block's beginning or end on the agenda, and runs the clock as far as the budget allows.
 func (x *execution) runClockTo(kind state.EventKind) {
 	x.Note(state.Event{Kind: kind, Value: x.block.Time})
+	x.runClock()
+}
+
+func (x *execution) runClock() {
 	x.EnterClock()
 	for paused := false; !paused && x.isBehind() && !x.Budget.IsSpent(); {
 		if x.register.IsIdle() {

@@ -93,8 +93,11 @@ type Block struct {
 	// running change, by retiring the old stake table.
 	Starts  uint32
 	Retires bool
-	// Restart is the epoch that begins with this block, if its parent is the base of a restart.
-	Restart *epoch.Epoch
+	// Restart is the epoch that begins with this block, if its parent is the base of a restart. RestartTerms are then that one's.
+	Restart      *epoch.Epoch
+	RestartTerms *epoch.Restart
+	// PossibleLossAt is as epoch.History.PossibleLossAt for the block's table.
+	PossibleLossAt int64
 	// Hurried gives the settlement clock as small a budget as if the block had instructions. Otherwise a backlog could
 	// shut desks out: a slow closing block makes the next height end empty, which would make two more slow blocks.
 	Hurried bool

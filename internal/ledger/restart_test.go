@@ -8,6 +8,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
 
@@ -35,7 +36,7 @@ func restartedLedger(t *testing.T) *resumedLedger {
 	l := &resumedLedger{openedWith(parameters), 2 * now}
 	restarted := *l.Membership().Succession().Epoch
 	restarted.Number, restarted.Restarted, restarted.Restarts, restarted.CommonHeight = 1000, 1000, 1, 0
-	for _, block := range []Block{{Time: 1, Restart: &restarted}, {Time: now - 60_000}} { // The first is an emergency block.
+	for _, block := range []Block{{Time: 1, Restart: &restarted, RestartTerms: &epoch.Restart{}}, {Time: now - 60_000}} { // The first is an emergency block.
 		l.Apply(block)
 		l.Commit()
 	}

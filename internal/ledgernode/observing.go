@@ -87,7 +87,7 @@ func (n *Node) checkElectorate(block *chain.Block) error {
 	if succession.Started {
 		inForce = succession.Next
 	}
-	if restarted := n.config.History.RestartAfter(block.Parent); restarted != nil {
+	if restarted, _ := n.config.History.RestartAfter(block.Parent); restarted != nil {
 		inForce = restarted
 	}
 	voters, err := n.network.For(block.Electorate)

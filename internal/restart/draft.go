@@ -7,7 +7,7 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"strings"
+	"strconv"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/bls"
@@ -22,7 +22,7 @@ type Options struct {
 	Keep string
 	// DeclareLoss lets the restart give up blocks that may have receipts.
 	DeclareLoss bool
-	// Stakes are new stakes, by validators' names. RetireAbsent takes the stake of any other that has given no report.
+	// Stakes are new stakes, by validators' names or numbers. RetireAbsent takes the stake of any other that has given no report.
 	Stakes       map[string]uint64
 	RetireAbsent bool
 	Now          time.Time
@@ -191,8 +191,8 @@ func (s *Survey) declare(terms *epoch.Restart, network *chain.Network, options O
 		hash, _ := kept.at(height)
 		terms.Kept = append(terms.Kept, hash)
 	}
-	if common > network.Origin.Height && slices.ContainsFunc(losses, func(loss Loss) bool { return !loss.isTraced }) {
-		terms.Lost = append(terms.Lost, epoch.LostBlock{Height: common}) // See IsTraced.
+	if len(losses) > 0 && (common <= network.Origin.Height || !slices.ContainsFunc(losses, func(loss Loss) bool { return !loss.isTraced })) {
+		terms.Lost = append(terms.Lost, terms.TracedMark())
 	}
 	for _, loss := range losses[:min(len(losses), epoch.MaxLost-len(terms.Lost))] {
 		terms.Lost = append(terms.Lost, loss.LostBlock)
@@ -318,20 +318,43 @@ func (s *Survey) setStakes(change *epoch.Change, from *epoch.Epoch, options Opti
 	if err != nil {
 		return err
 	}
-	present, unknown := reporters(table, s.sources), maps.Clone(options.Stakes)
+	present, named := reporters(table, s.sources), map[int]uint64{}
+	for _, name := range slices.Sorted(maps.Keys(options.Stakes)) {
+		index, err := rowCalled(table, name)
+		if _, isRepeated := named[index]; err != nil || isRepeated {
+			return cmp.Or(err, fmt.Errorf("validator %d is named twice", index))
+		}
+		named[index] = options.Stakes[name]
+	}
 	for index, row := range table.Validators {
-		amount, isNamed := options.Stakes[row.Name]
-		if delete(unknown, row.Name); !isNamed && (!options.RetireAbsent || present.Has(stake.Index(index))) {
+		amount, isNamed := named[index]
+		if !isNamed && (!options.RetireAbsent || present.Has(stake.Index(index))) {
 			amount = row.Stake
 		}
-		if amount != row.Stake {
+		if amount != row.Stake || isNamed { // One that is named stands against a waiting amendment.
 			change.Restart.Stakes = append(change.Restart.Stakes, epoch.Stake{Validator: stake.Index(index), Amount: amount})
 		}
 	}
-	if len(unknown) > 0 {
-		return fmt.Errorf("no validator is called %s", strings.Join(slices.Sorted(maps.Keys(unknown)), ", or "))
-	}
 	return nil
+}
+
+// rowCalled finds a validator by its name, or else by its number. One that was retired and added again has two rows of one name.
+func rowCalled(table *epoch.Epoch, name string) (int, error) {
+	var rows []int
+	for index, row := range table.Validators {
+		if row.Name == name {
+			rows = append(rows, index)
+		}
+	}
+	if len(rows) == 1 {
+		return rows[0], nil
+	} else if len(rows) > 1 {
+		return 0, fmt.Errorf("the validators %v are all called %s: give the number of the one that you mean", rows, name)
+	}
+	if number, err := strconv.Atoi(name); err == nil && number >= 0 && number < len(table.Validators) {
+		return number, nil
+	}
+	return 0, fmt.Errorf("no validator is called %s", name)
 }
 
 // checkTable makes sure that those who have reported can go on by themselves. The history has the restart.

@@ -8,6 +8,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/rule"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/strictjson"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
@@ -122,9 +123,12 @@ func Describe(restart *epoch.Handover, from, next *epoch.Epoch) (lines []string)
 		say("It can't tell the chains apart up to height %d, so no verifier will pass a receipt from there until its party has asked for it again.", terms.Common())
 	}
 	for _, lost := range terms.Lost {
-		if lost.Height > terms.Common() {
+		if lost.Block != (chain.Hash{}) {
 			say("It declares block %v of height %d lost, with its receipts.", lost.Block, lost.Height)
 		}
+	}
+	if from.TrustIn(terms).OperatorsAlone && rule.ALossHoldsBackDueTimes.HoldsIn(from.Version) {
+		say("Open trades, payouts and notices are put off until %.0f minutes after the chain moves. Any that gives up before then lapses.", epoch.RenewalTime.Minutes())
 	}
 	last, _ := from.LastBefore(terms) // next was made from it.
 	if last != from {
@@ -137,6 +141,11 @@ func Describe(restart *epoch.Handover, from, next *epoch.Epoch) (lines []string)
 		for _, line := range step.Describe(last) {
 			say("It will %s.", line)
 		}
+	}
+	if len(terms.Stakes) > 0 && rule.RestartsOverruleStakes.HoldsIn(next.Version) {
+		say("It withdraws the whole of any waiting set-stake that names one of those validators.")
+	} else if len(terms.Stakes) > 0 {
+		say("In protocol version %d, a set-stake that is still waiting is made after the restart, over these stakes.", next.Version)
 	}
 	if ousted := from.OustedBy(next); len(ousted) > 0 {
 		say("The validators %v stop being canaries. They must run an approved build, or the chain may stay stalled.", ousted)

@@ -41,6 +41,7 @@ func TestSignersNeedNotTrustTheDrafterForWhereTheChainsParted(t *testing.T) {
 	must.Succeed(t, err)
 	proof, change := must.Get(survey.Prove(handovers)), handovers[0].Change
 	change.Restart.Kept = change.Restart.Kept[10:]
+	change.Restart.Lost[0] = change.Restart.TracedMark()
 	file := File{Handovers: []*epoch.Handover{epoch.NewRestart(change.Number, change.Base, change.Restart)}, Ancestry: proof}
 	if _, _, err := file.Check(w.History); err == nil && change.Restart.IsTraced() && change.Restart.Keeps(5, rival[5].Hash()) {
 		t.Error("the signers' check passes a restart that keeps a block of the other chain")

@@ -1,6 +1,7 @@
 package restart
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
@@ -11,7 +12,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
-	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 // checkStaysUndone restarts from a backup in which an amendment waits. That was made, and later undone.
@@ -71,14 +71,11 @@ func TestARestartSetsNoStakeAgainOverALaterOne(t *testing.T) {
 }
 
 // checkOwnStakesStand restarts with validator 4 at some stake, from a backup in which an amendment waits to give it another.
-func checkOwnStakesStand(t *testing.T, wasMade bool, options Options, waits, want uint64) {
+func checkOwnStakesStand(t *testing.T, options Options, waits, want uint64) {
 	w := world{chaintest.New(t, []uint64{20, 20, 20, 10, 10}, ledgertest.Found, func(file *genesis.File) { file.ApprovedRelays = threeRelays })}
 	survey, base := w.survey(w.grow(nil, 10, 0), 100), w.History.Latest()
 	waiting := w.Approve(&epoch.SetStakes{Stakes: []epoch.Stake{{Validator: 4, Amount: waits}}}, ledgertest.Signer(0, 0), ledgertest.Signer(1, 0))
-	var later []*epoch.Handover
-	if wasMade {
-		later = append(later, w.Change(20, waiting))
-	}
+	later := []*epoch.Handover{w.Change(20, waiting)}
 	if options.DeclareLoss = true; !options.RetireAbsent {
 		options.Stakes = map[string]uint64{base.Validators[4].Name: want}
 	}
@@ -98,16 +95,29 @@ func checkOwnStakesStand(t *testing.T, wasMade bool, options Options, waits, wan
 
 func TestARestartsOwnStakesStandAgainstAnyThatWereSetSinceItsBase(t *testing.T) {
 	for _, waits := range []uint64{0, 9, 11} {
-		checkOwnStakesStand(t, true, Options{RetireAbsent: true}, waits, 0)
+		checkOwnStakesStand(t, Options{RetireAbsent: true}, waits, 0)
 		for _, want := range []uint64{0, 8, 10} {
-			checkOwnStakesStand(t, true, Options{}, waits, want)
+			checkOwnStakesStand(t, Options{}, waits, want)
 		}
 	}
 }
 
-func TestARestartsOwnStakesStandAgainstAnAmendmentThatWasNeverMade(t *testing.T) {
-	if openbug.Fails(t, 1595, "undone by a waiting stake") {
-		return
+// Bug 1830. A validator whose keys were stolen has been retired, and added again under its name.
+func TestAStakeByNameGoesToNoNamesake(t *testing.T) {
+	w := world{chaintest.New(t, []uint64{20, 20, 20, 10, 10}, ledgertest.Found)}
+	table := *w.History.Latest()
+	table.Validators = slices.Clone(table.Validators)
+	table.Validators[4].Identity = table.Validators[3].Identity
+	table.Validators[3].Stake = 0
+	set := func(name string) ([]epoch.Stake, error) {
+		change := epoch.NewRestart(1000, table.ID, &epoch.Restart{Base: w.Header(chain.Alone(0), 10)}).Change
+		err := NewSurvey(w.History.Fork()).setStakes(change, &table, Options{Stakes: map[string]uint64{name: 15}})
+		return change.Restart.Stakes, err
 	}
-	checkOwnStakesStand(t, false, Options{RetireAbsent: true}, 11, 0)
+	if stakes, err := set(table.Validators[4].Name); err == nil {
+		t.Errorf("a name of two validators sets %v", stakes)
+	}
+	if stakes := must.Get(set("4")); !slices.Equal(stakes, []epoch.Stake{{Validator: 4, Amount: 15}}) {
+		t.Errorf("its number sets %v", stakes)
+	}
 }

@@ -12,12 +12,12 @@ To hold that line back unsent would have been simpler, but wrong: the kept chain
 
 The report names what no line can do: a part that had settled before its trade was cancelled, and a held trade that the kept chain lacks, which must be sent with `hold`.
 
-**Open.** A desk that keeps no receipts, as behind `serve`, still pays twice if it sends everything again. The refusal is then on no chain and in no record that we can read, so the old line looks like a payment that was lost. The manual has such a desk void those refs from its own books. A fix would have `serve` keep its refusals on disk, which we have not tried. `TestADeskThatKeepsNoReceiptsPaysNothingTwiceIfItSendsAllAgain` is expected to fail.
+A desk that kept no receipts, as behind `serve`, still paid twice, since the refusal was then on no chain and in no record. So every command that sends, and `serve`, now notes each refusal and void beside `handovers.json`, before it reports it. After a restart that may have undone one, it sends a void in that ref's place. The notes are not receipts, which are twenty times as large and would need judging: a void of a ref whose refusal was kept only returns that refusal. Nor are they in the cache, which the manual lets anyone delete.
 
-That would mend only `serve`, and only while it keeps its disk. For a desk with no record at all there is no fix: its two lines, and the kept chain, are the same as if both had settled and been lost, and then both must be paid.
+For a desk with no record at all there is no fix: its two lines, and the kept chain, are the same as if both had settled and been lost, and then both must be paid. So a program that signs for itself must void from its own books.
 
 Bugs 1581 to 1585 were in the first renewal.
 
-**Cost.** On a network that has been restarted, `submit` reads its `--receipts` once before it sends.
+**Cost.** On a network that has been restarted, `submit` reads its `--receipts` once before it sends, and each program its notes. A run or a request with a refusal syncs one file. A desk that can't write there is warned.
 
-**Tests.** `TestADeskThatRenewsAndSendsAllAgainEndsWithTheBooksThatItWouldHaveHad`, `TestAReleaseThatIsSentAgainLiftsNoLaterHold`, `TestADeskIsToldOfACancelledTradeThatHasSettledSince`, and `TestAfterARestartWhatWasRefusedOrCancelledStaysSo` on real processes.
+**Tests.** `TestADeskThatRenewsAndSendsAllAgainEndsWithTheBooksThatItWouldHaveHad`, `TestAReleaseThatIsSentAgainLiftsNoLaterHold`, `TestADeskIsToldOfACancelledTradeThatHasSettledSince`, and on real processes `TestAfterARestartWhatWasRefusedOrCancelledStaysSo` and `TestADeskThatKeepsNoReceiptsPaysNothingTwiceIfItSendsAllAgain`.

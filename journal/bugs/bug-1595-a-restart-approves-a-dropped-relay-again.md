@@ -10,8 +10,8 @@
 
 A second left out the restart's own `--stake` and `--retire-absent`, so one waiting `set-stake` brought back a validator that the restart had retired.
 
-**Open.** An amendment that waits at the base, and that no known handover has made, is still made after the restart, over the restart's own stakes. No handover is there to carry its serial, and the reports don't list what waits. To drop it needs a serial in the restart's signed terms, or a rule of the ledger. Neither was tried, for lack of time. `TestARestartsOwnStakesStandAgainstAnAmendmentThatWasNeverMade` is expected to fail.
+An amendment that waited at the base, and that no known handover had made, was still made over the restart's own stakes. No handover is there to carry its serial. So from protocol version 5 the ledger withdraws, in the restart's first block, each waiting amendment that sets a stake which the restart sets. A draft lists a validator that `--stake` names even if its stake stays as it is. A serial in the signed terms would have served version 4 too, but needs new bytes in the reports, the restart and both verifiers, and would drop every waiting amendment of stakes and relays. Version 4 keeps this case, and its draft says so.
 
-**The cost.** More restarts carry handovers, and release 0.3 can't read those. For that reason the new field needs no protocol version: no released build has made such a table, and any other has the same bytes as before.
+**The cost.** An amendment is withdrawn whole, with whatever else it set. More restarts carry handovers, and release 0.3 can't read those. For that reason the new field needs no protocol version: no released build has made such a table, and any other has the same bytes as before.
 
-`TestARestartDoesNotApproveADroppedRelayAgain`, `TestARestartDoesNotApproveADroppedRelayAgainBehindAListOfOperators`, `TestARestartSetsNoStakeAgainOverALaterOne` and `TestARestartsOwnStakesStandAgainstAnyThatWereSetSinceItsBase`.
+`TestARestartDoesNotApproveADroppedRelayAgain`, `TestARestartDoesNotApproveADroppedRelayAgainBehindAListOfOperators`, `TestARestartSetsNoStakeAgainOverALaterOne`, `TestARestartsOwnStakesStandAgainstAnyThatWereSetSinceItsBase` and `TestARestartsOwnStakesStandAgainstAnAmendmentThatWasNeverMade`.

@@ -101,7 +101,7 @@ var mutants = []mutant{
 	{"an amendment can be made twice", epoch + "/amendment.go",
 		`serial <= last`, `serial < last`, []string{epoch}},
 	{"a verdict outlives the handover that overturns it", receipt + "/verifier.go",
-		`proofName{sha256.Sum256(finality), v.Epoch()}`, `proofName{sha256.Sum256(finality), 0}`, []string{receipt}},
+		`proofName{sha256.Sum256(finality), v.Epoch(), v.Confirmed()}`, `proofName{sha256.Sum256(finality), 0, v.Confirmed()}`, []string{receipt}},
 
 	// ISO 20022.
 	{"the gateway delivers the replies of a turn that it did not commit", gateway + "/folders.go",

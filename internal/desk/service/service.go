@@ -1,7 +1,7 @@
 // Package service is the HTTP side of "tidewater serve": its credential, its limits, and the form of its requests and
 // answers. What each call does is the commands' own code, which the caller supplies.
 //
-// It stores nothing. The ledger answers a repeated instruction with its first receipt, and the caller keeps its cursor, so
+// It has no state. The ledger answers a repeated instruction with its first receipt, and the caller keeps its cursor, so
 // the service may be killed at any moment, and several may run side by side.
 package service
 

@@ -23,7 +23,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/restart"
 	"github.com/tidewater-clearing/tidewater/internal/testkit"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
-	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
@@ -280,23 +279,42 @@ func TestNoRelayTakesARestartThatRestsOnASuspendedOperator(t *testing.T) {
 	}
 }
 
-// The table still lists the key, and a desk knows only the table.
+// The table still lists the key, and a verifier knows only the table.
 func TestNoDeskTakesARestartThatRestsOnASuspendedOperator(t *testing.T) {
-	if openbug.Fails(t, 1485, "the desk has taken it") {
-		return
+	w, r, handovers := signedBySuspendedOperator(t)
+	r.releaseFor(5 * time.Second)
+	terms := handovers[0].Change.Restart
+	earlier := &epoch.Restart{Time: terms.Time, Base: w.judge.final[terms.Base.Height-4]}
+	rogue := epoch.NewRestart(handovers[0].Change.Number, handovers[0].Change.Base, earlier)
+	for _, approval := range terms.Approvals {
+		must.Do(rogue.Change.Approve(w.network.ID, approval.Member, secretOf(epoch.Operator{Member: approval.Member})))
 	}
-	w, _, handovers := signedBySuspendedOperator(t)
 	desk := must.Get(receipt.NewVerifierOf(w.network.Genesis, w.history.Scheme()))
-	for _, handover := range handovers {
-		_ = desk.Extend(handover.Append(nil))
-	}
-	if len(desk.Restarts()) > 0 {
-		t.Error("the desk has taken it")
+	must.Succeed(t, desk.Extend(rogue.Append(nil)))
+	_, err := desk.VerifyBlock(w.judge.proofs[terms.Base.Height-3].Append(nil))
+	if doubt, isUnproven := errors.AsType[*receipt.UnprovenError](err); !isUnproven || !doubt.IsUnconfirmed {
+		t.Errorf("of a final block the desk says: %v", err)
 	}
 }
 
-func signedBySuspendedOperator(t *testing.T) (*world, *restarting, []*epoch.Handover) {
-	w := governed(t, 4, 100, 100, 100, 100)
+// Bug 1485.
+func TestNoLeafTakesARestartThatItsRelaysRefuse(t *testing.T) {
+	w, r, handovers := signedBySuspendedOperator(t, 5, 5)
+	r.releaseFor(5 * time.Second)
+	must.Succeed(t, engine.Install(w.machines[0].disk, dataDirectory, w.founded.Fork(), handovers))
+	for _, release := range r.releases {
+		release()
+	}
+	w.runRegardless(2 * time.Minute)
+	for _, m := range w.machines[4:] {
+		if m.process.history.LastRestart() != nil {
+			t.Errorf("%v has taken it", m)
+		}
+	}
+}
+
+func signedBySuspendedOperator(t *testing.T, leaves ...uint64) (*world, *restarting, []*epoch.Handover) {
+	w := governed(t, 4, append([]uint64{100, 100, 100, 100}, leaves...)...)
 	o, suspect := &w.operators, ledgertest.Members[0]
 	o.submit(instruction.Instruction{Kind: instruction.Suspend, By: operatorMembers[0], Subject: suspect}, nil, operatorMembers...)
 	w.run(10 * time.Second)
@@ -309,4 +327,33 @@ func signedBySuspendedOperator(t *testing.T) (*world, *restarting, []*epoch.Hand
 		must.Do(handovers[0].Change.Approve(w.network.ID, member, secretOf(epoch.Operator{Member: member})))
 	}
 	return w, r, handovers
+}
+
+// Bug 1595. The amendments wait, since they would leave too much stake with a validator that is down.
+func TestARestartsOwnStakesStandAgainstAnAmendmentThatWasNeverMade(t *testing.T) {
+	testkit.Slow(t)
+	for name, want := range map[string]uint64{"retired": 0, "lowered": 4, "as it was": 5} {
+		t.Run(name, func(t *testing.T) {
+			w := governed(t, 4, 100, 100, 100, 100, 5, 5)
+			o, absent := &w.operators, w.machines[5]
+			comeBack := absent.holdDown()
+			for _, set := range []epoch.Stake{{Validator: 5, Amount: 300}, {Validator: 4, Amount: 6}} {
+				o.amend(o.approve(&epoch.SetStakes{Stakes: []epoch.Stake{set}}))
+				w.run(3 * time.Second)
+			}
+			if waiting := w.judge.ledger.Amendments.Waiting; len(waiting) != 2 {
+				t.Fatalf("%d amendments wait", len(waiting))
+			}
+			options := restart.Options{RetireAbsent: want == 0}
+			if want > 0 {
+				options.Stakes = map[string]uint64{"5": want}
+			}
+			w.halt(w.machines[:5]).finish(t, options)
+			comeBack()
+			expect(t, w, 3*time.Minute, "the other amendment is made", func() bool { return w.history.Latest().Validators[4].Stake == 6 })
+			if got := w.history.Latest().Validators[5].Stake; got != want {
+				t.Errorf("it has a stake of %d", got)
+			}
+		})
+	}
 }

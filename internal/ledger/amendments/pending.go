@@ -174,13 +174,16 @@ func (b *Block) FollowHeader(starts uint32, retires bool) (retired bool) {
 }
 
 // FollowRestart puts the epoch of a restart in force. A change that was only proposed is proposed again later, if it can still
-// be made. One that was running is part of that epoch.
-func (b *Block) FollowRestart(next *epoch.Epoch) {
+// be made. One that was running is part of that epoch. The restart's own stakes are the operators' later word.
+func (b *Block) FollowRestart(next *epoch.Epoch, terms *epoch.Restart) {
 	own := b.own()
 	if own.Started {
 		own.answerable[uint64(own.Next.Number)] = b.Time + FormerKeyLife.Milliseconds()
 	}
 	own.Succession, own.number = &Succession{Epoch: next}, max(own.number, next.Number)
+	if rule.RestartsOverruleStakes.HoldsIn(next.Version) {
+		b.withdraw(terms.Overrules)
+	}
 }
 
 func (a *Pending) isProposed(amendment *epoch.Amendment) bool {

@@ -43,6 +43,9 @@ type PendingAmendments struct {
 	starts  uint32
 	retires bool
 	restart *epoch.Epoch
+	terms   *epoch.Restart
+	// possibleLossAt is the time of the last restart that may have lost receipts.
+	possibleLossAt int64
 	checks  map[bool]int
 	// voided are all the drafts that members' own keys have voided. singly gives each amendment of the track own its own change.
 	voided []voidedDraft
@@ -103,9 +106,9 @@ func (n *Ledger) Before(starts uint32, retires bool) *Ledger {
 }
 
 // RestartedAs returns a ledger whose next block is the first of a restart's epoch.
-func (n *Ledger) RestartedAs(next *epoch.Epoch) *Ledger {
+func (n *Ledger) RestartedAs(next *epoch.Epoch, terms *epoch.Restart) *Ledger {
 	told := *n
-	told.Amendments.restart = next
+	told.Amendments.restart, told.Amendments.terms = next, terms
 	return &told
 }
 
@@ -118,6 +121,9 @@ func (n *Ledger) followHeader(now int64) {
 		}
 		a.Epoch, a.Next, a.change, a.started, a.restart = cmp.Or(a.restart, a.Next), nil, nil, false, nil
 		a.number = max(a.number, a.Epoch.Number)
+		if a.terms != nil && rule.RestartsOverruleStakes.HoldsIn(a.Epoch.Version) {
+			a.withdraw(only(a.Waiting, a.terms.Overrules))
+		}
 		n.roles.Operators, n.roles.OperatorThreshold = nil, a.Epoch.Threshold
 		for _, operator := range a.Epoch.Operators {
 			n.roles.Operators = append(n.roles.Operators, operator.Member)
@@ -128,7 +134,7 @@ func (n *Ledger) followHeader(now int64) {
 		n.retractReplacedKeys()
 		a.strike(a.isReplaced)
 	}
-	a.starts, a.retires = 0, false
+	a.starts, a.retires, a.terms = 0, false, nil
 }
 
 func (a *PendingAmendments) mayPetition(in instruction.Instruction) bool {

@@ -19,6 +19,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/naive"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain/chaintest"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
 
@@ -91,6 +92,27 @@ func TestTheSameHoldsWhenInstructionsContestTheBacklogsPositions(t *testing.T) {
 	}
 }
 
+// Bug 1496. The rest of the day is put off, so that it goes on around the end of the desks' time.
+func TestTheSameHoldsOnADayThatIsHeldBackAfterADeclaredLoss(t *testing.T) {
+	validators := chaintest.New(t, []uint64{1}).Genesis.Validators
+	for day := range *days {
+		t.Run(fmt.Sprint(*firstDay+day), func(t *testing.T) {
+			t.Parallel()
+			d := newDay(*firstDay+day, validators)
+			first := 5 + d.IntN(len(d.blocks)/2)
+			for d.blocks[first].Time == d.blocks[first-1].Time {
+				first++
+			}
+			for i := first; i < len(d.blocks); i++ {
+				if d.blocks[i].PossibleLossAt = d.blocks[first].Time; i > first+6 {
+					d.blocks[i].Time += epoch.RenewalTime.Milliseconds()
+				}
+			}
+			d.playAtEveryBudget(t, new(sync.Map))
+		})
+	}
+}
+
 func (d *day) playAtEveryBudget(t *testing.T, seen *sync.Map) {
 	want := d.playNaively(t, seen)
 	for _, budget := range budgets {
@@ -142,7 +164,7 @@ func (d *day) playNaively(t *testing.T, seen *sync.Map) stories {
 	unlimited, told := d.open(math.MaxInt), stories{}
 	n := naive.New(d.file, d.holdings, naive.Limits(unlimited.Limits))
 	for height, block := range d.blocks {
-		n = n.Before(block.Starts, block.Retires).After(block.Time, block.Bodies)
+		n = n.KnowingOfLoss(block.PossibleLossAt).Before(block.Starts, block.Retires).After(block.Time, block.Bodies)
 		if err := n.Compare(leavesOf(unlimited.Apply(block.Block))); err != nil {
 			t.Fatalf("at height %d, in windows of %d, %v", height+1, d.window, err)
 		}

@@ -114,6 +114,7 @@ func (n *Ledger) After(now int64, bodies [][]byte) *Ledger {
 		t.revoked, t.revokedAtUpgrade = t.revoked|t.revokedAtUpgrade, 0
 	}
 	n.copyPayouts()
+	n.holdBack(parentTime)
 	n.lastCalls(parentTime)
 	n.followHeader(now)
 	n.checkOffices()

@@ -339,6 +339,18 @@ func (x *Run) reportPayout(p *payout, outcome instruction.Outcome, progress inst
 	}
 }
 
+// HoldBack has no payout tried before a time, unless it has begun to pay. One that can't wait so long lapses. The clock must be idle.
+func (x *Run) HoldBack(until int64) {
+	for _, p := range x.payouts.dueBy(x.payouts.look().unpaid, until-1) {
+		p = x.ownPayout(p.Newest.Key)
+		if p.due, x.payouts.outlook = until, nil; until > p.lapse {
+			x.reportPayout(p, instruction.Lapsed, instruction.Progress{})
+		} else if p.step != instruction.AwaitingDate {
+			x.reportPayout(p, instruction.AwaitingDate, instruction.Progress{})
+		}
+	}
+}
+
 // TryDue is the first work of each of the clock's moments. Any member can cause thousands of last calls in a block, so
 // those leave alone the payouts that await cash.
 func (x *Run) TryDue(isLastCall bool) {

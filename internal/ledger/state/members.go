@@ -201,6 +201,26 @@ func (m *Members) Notices() (notices []Notice) {
 	return notices
 }
 
+// ProlongNotices has every notice that is still running after one time run until another, at least.
+func (m *Members) ProlongNotices(after, until int64) {
+	prolonged := func(end int64) int64 {
+		if end < after || end == 0 {
+			return end
+		}
+		return max(end, until)
+	}
+	for _, notice := range m.Notices() {
+		notice.Until = prolonged(notice.Until)
+		m.Find(notice.Member).Notice = &notice
+	}
+	for _, supervisor := range m.Supervisors() {
+		m.NameSupervisor(Supervisor{supervisor.Member, prolonged(supervisor.NoticeUntil)})
+	}
+	for _, handover := range slices.Collect(m.handovers.inOrder()) {
+		m.putHandover(Handover{handover.Bond, prolonged(handover.NoticeUntil)})
+	}
+}
+
 // OwnMembers returns this block's own copy of the members, to be changed.
 func (u *Update) OwnMembers() *Members {
 	if u.Members == u.parent.Members {

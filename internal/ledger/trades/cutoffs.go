@@ -129,3 +129,28 @@ func (t *trade) shownStep() instruction.Outcome {
 	}
 	return t.step
 }
+
+// HoldBack has no trade tried before a time. One that can't wait so long lapses. The clock must be idle.
+func (x *Run) HoldBack(until int64) {
+	var numbers []uint64
+	for t := range x.register.from(1) {
+		if t.due < until && t.step != instruction.Unmatched && t.kind != instruction.Sweep && !t.isLocked() {
+			numbers = append(numbers, t.number)
+		}
+	}
+	for _, number := range numbers {
+		old := x.register.trade(number)
+		t := new(*old)
+		t.due = until
+		switch ending := x.roll(t); {
+		case ending != 0:
+			x.end(old, ending)
+		case t.due > t.lapse:
+			x.end(old, instruction.Lapsed)
+		case t.step == instruction.AwaitingDate || t.held != 0:
+			x.replace(old, t)
+		default:
+			x.advanceAgain(old, t)
+		}
+	}
+}

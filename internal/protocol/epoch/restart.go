@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
@@ -23,6 +24,8 @@ const (
 	MaxDropped = 4096
 	// MaxRestartSize bounds a restart's encoding. It may not fit in a message of consensus, and travels in introductions.
 	MaxRestartSize = 2560 << 10
+	// RenewalTime is how long desks have, once the chain moves after a possible loss, to stop again what they had stopped.
+	RenewalTime = 30 * time.Minute
 )
 
 // A Restart replaces a table that can't go on, or whose chain has forked. It is a change that needs no vote of the old table:
@@ -37,7 +40,7 @@ type Restart struct {
 	Lost []LostBlock
 	// Started is the change that was running at the base, if it has no handover. The restart completes it.
 	Started *Change
-	// Stakes are those that differ in the new table.
+	// Stakes are those that it sets in the new table.
 	Stakes []Stake
 	// Nonces are those of validators that have lost their signing records. Each began a new record with its nonce before the
 	// restart was signed, so that record has all its votes from the restart on.
@@ -69,11 +72,20 @@ func (r *Restart) cut(number uint32) *chain.Cut {
 }
 
 // IsTraced reports whether the chains that the restart gives up are known to share all blocks up to the common height. If they
-// are not, the list of kept blocks only ends where the reports did, and Lost has the common height itself. Release 0.3 didn't
-// say so, and its reports listed 2,000 blocks, so no list of that length is taken to be traced either.
+// are not, the list of kept blocks may only end where the reports did. Release 0.3 never said which, so none of its losses is.
 func (r *Restart) IsTraced() bool {
-	const longestTraced = 1998
-	return len(r.Lost) == 0 || len(r.Kept) <= longestTraced && !slices.ContainsFunc(r.Lost, func(lost LostBlock) bool { return lost.Height <= r.Common() })
+	return len(r.Lost) == 0 || slices.Contains(r.Lost, r.TracedMark())
+}
+
+// TracedMark is an entry of Lost that names no block. It says that no lost chain has parted below the list of kept blocks.
+func (r *Restart) TracedMark() LostBlock { return LostBlock{Height: r.Common() + 1} }
+
+// Overrules reports whether an amendment sets a stake that the restart sets too.
+func (r *Restart) Overrules(amendment *Amendment) bool {
+	terms, setsStakes := amendment.Terms.(*SetStakes)
+	return setsStakes && slices.ContainsFunc(terms.Stakes, func(set Stake) bool {
+		return slices.ContainsFunc(r.Stakes, func(own Stake) bool { return own.Validator == set.Validator })
+	})
 }
 
 // Common is chain.Cut.Common.

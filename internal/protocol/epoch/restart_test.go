@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
@@ -130,6 +131,18 @@ func TestARestartSaysWhatItRestsOn(t *testing.T) {
 	} {
 		if said := w.History.Latest().TrustIn(restart).String(); !strings.Contains(said, want) {
 			t.Errorf("want %q in %q", want, said)
+		}
+	}
+}
+
+// Bug 1496. If every disk is from a backup, nothing shows a loss.
+func TestARestartWithTooFewHaltsMayHaveLostReceipts(t *testing.T) {
+	for want, halted := range map[int64][]stake.Index{7: {0}, 0: {0, 1, 2}} {
+		w := newWorld(t)
+		terms := &epoch.Restart{Time: 7, Base: w.grow(nil, 4, 0)[4].Header, Halts: []epoch.Halts{w.Halt(epoch.Halt{Height: 4}, halted...)}}
+		must.Succeed(t, w.History.TakeRestart(w.restartOf(w.History.Latest(), terms)))
+		if got := w.History.PossibleLossAt(w.History.Latest().Number); got != want || w.History.PossibleLossAt(0) != 0 {
+			t.Errorf("with the Halts of %v it is %d", halted, got)
 		}
 	}
 }

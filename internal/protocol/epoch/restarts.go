@@ -49,15 +49,26 @@ func (h *History) LastRestart() *Handover {
 	return nil
 }
 
-// RestartAfter returns the epoch that begins after a block, if that is the base of a restart, or else nil.
-func (h *History) RestartAfter(parent Hash) *Epoch {
+// RestartAfter returns the epoch that begins after a block, and the restart that makes it, if that block is its base.
+func (h *History) RestartAfter(parent Hash) (*Epoch, *Restart) {
 	for _, cut := range slices.Backward(h.Cuts()) {
 		if cut.Base.Hash() == parent {
 			next, _ := h.Epoch(cut.Epoch)
-			return next
+			return next, h.Handovers(cut.Epoch-1, 1)[0].Change.Restart
 		}
 	}
-	return nil
+	return nil, nil
+}
+
+// PossibleLossAt returns the time of the last restart up to an epoch that rests on the operators alone, in Unix milliseconds, or 0.
+// Such a one may undo receipts that nobody has shown, as when every disk is from a backup.
+func (h *History) PossibleLossAt(number uint32) int64 {
+	for _, handover := range slices.Backward(h.Restarts()) {
+		if handover.Change.Number <= number && h.Trust(handover).OperatorsAlone {
+			return int64(min(handover.Change.Restart.Time, math.MaxInt64/2))
+		}
+	}
+	return 0
 }
 
 // Trust returns what a restart rests on. The history must know the epoch that it replaces.

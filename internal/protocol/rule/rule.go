@@ -114,6 +114,13 @@ const SetRelaysAwaitsNewRelays Rule = 5
 // LargestStakesGetKeysFirst orders the new keys that wait by their validators' stakes. Before, they went in order of arrival.
 const LargestStakesGetKeysFirst Rule = 5
 
+// RestartsOverruleStakes withdraws a waiting amendment that sets a stake which a restart sets. Before, it was made afterwards.
+const RestartsOverruleStakes Rule = 5
+
+// ALossHoldsBackDueTimes puts off trades, payouts and notices after a restart that may have lost receipts. Before, the first block settled
+// what had been held or cancelled on the lost chain.
+const ALossHoldsBackDueTimes Rule = 5
+
 // LedgersNameBarredOperators has a ledger node tell its validator which operators may sign no restart. It goes by the versions
 // that their two builds support, and not by the chain's.
 const LedgersNameBarredOperators Rule = 5

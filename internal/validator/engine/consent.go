@@ -9,11 +9,13 @@ import (
 // take over a chain that is sound, so it gives up a final block only if it has halted, or its owner installs the restart.
 type consent struct {
 	// ledgerFinal and barred are what its ledger node last reported.
-	ledgerFinal chain.FinalBlock
-	barred      epoch.BarredOperators
+	ledgerFinal    chain.FinalBlock
+	barred         epoch.BarredOperators
+	hasHeardLedger bool
 	// refused is the id of the last restart that it has refused, and refusedAt its final height then.
 	refused   chain.Hash
 	refusedAt uint64
+	poll      restartPoll
 }
 
 // refuses reports whether a restart gives up the validator's final block, or its ledger's, and notes that.

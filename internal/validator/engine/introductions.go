@@ -62,6 +62,10 @@ type introductions struct {
 func (e *Engine) askIfLost(now time.Time) {
 	in, pause, age := &e.introductions, askPause, now.Sub(time.UnixMilli(int64(e.final.Time)))
 	switch {
+	case e.consent.poll.isAsking():
+		if pause = hurriedAskPause; in.askAt.IsZero() || in.askAt.Sub(now) > pause {
+			in.askAt = now
+		}
 	case e.halted():
 		pause = stalledAskPause
 	case e.idle || !e.core.Connected || e.config.Founders == nil:
@@ -93,6 +97,12 @@ func (e *Engine) askIfLost(now time.Time) {
 // table, in case every relay that it knows of has gone.
 func (e *Engine) askAround() {
 	in := &e.introductions
+	if poll := &e.consent.poll; poll.isAsking() {
+		for _, address := range poll.nextRound(e.roster) {
+			e.ask(address)
+		}
+		return
+	}
 	// The last unknown caller may be an attacker, who can make us check one false handover: about a second's work at
 	// worst.
 	e.ask(e.config.Transport.Caller())
@@ -142,6 +152,7 @@ func (e *Engine) Introduced(address string, answer []byte) {
 	var introduction roster.Introduction
 	var err error
 	history, known, barred := e.config.History, max(e.core.Final, e.told.height), e.consent.barred
+	hadHeardLedger := e.consent.hasHeardLedger
 	e.config.Jobs.Start(job.Job{Lane: job.Table, Work: func() error {
 		introduction, err = roster.DecodeIntroduction(answer)
 		if err != nil {
@@ -157,10 +168,12 @@ func (e *Engine) Introduced(address string, answer []byte) {
 		}
 		return nil
 	}, Done: func(now time.Time) {
-		in.unchecked--
+		if in.unchecked--; !errors.Is(err, epoch.ErrRestart) {
+			e.consent.poll.hear(e.roster, address, chain.Hash{})
+		}
 		switch fork, forked := errors.AsType[*chain.Fork](err); {
 		case errors.Is(err, epoch.ErrRestart):
-			e.considerRestart(address, introduction.Handovers)
+			e.considerRestart(address, introduction.Handovers, hadHeardLedger && slices.Equal(barred, e.consent.barred))
 		case e.alarm.fork != nil:
 			e.reviewFork()
 		case forked:

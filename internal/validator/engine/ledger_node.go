@@ -110,7 +110,7 @@ func (e *Engine) hear(now time.Time, reports ...link.Report) {
 				e.consent.barred = nil
 			}
 			e.ledger.headway, e.ledger.isolated, e.ledger.repairing = e.ledger.headway+1, report.Isolated, report.Repairing
-			e.consent.ledgerFinal = report.Final
+			e.consent.ledgerFinal, e.consent.hasHeardLedger = report.Final, true
 		case link.Barred:
 			e.consent.barred = report.Operators
 		case link.Build:

@@ -36,7 +36,8 @@ func (e *Engine) lookForRestart(now time.Time, from stake.Index, message overlay
 }
 
 // considerRestart takes a restart that an introduction has proved, unless that is for the validator's owner to decide.
-func (e *Engine) considerRestart(from string, handovers []*epoch.Handover) {
+// isVetted says that its signers have been checked against what the ledger node last reported.
+func (e *Engine) considerRestart(from string, handovers []*epoch.Handover, isVetted bool) {
 	place := slices.IndexFunc(handovers, func(each *epoch.Handover) bool {
 		return each.Change.Restart != nil && !e.config.History.Knows(each.Change.Hash())
 	})
@@ -44,16 +45,20 @@ func (e *Engine) considerRestart(from string, handovers []*epoch.Handover) {
 		return
 	}
 	change, core := handovers[place].Change, &e.core
-	switch {
 	// One that has no record, and has yet to see the chain move, is new or restored. It has neither voted nor served a desk.
-	case e.alarm.fork != nil, core.Standing == consensus.Halted, core.Standing == consensus.WithoutRecord && core.NonceAt == 0:
+	isNew := core.Standing == consensus.WithoutRecord && core.NonceAt == 0
+	switch {
+	case e.alarm.fork != nil, core.Standing == consensus.Halted, isNew:
 	case e.consent.refuses(change, e.final):
 		e.config.Log.Warn("a peer shows a restart that gives up final blocks, and this validator has not halted", "from", from, "restart", change.Hash())
 		return
 	case core.NonceAt != 0 && !core.Stalled && !e.idle: // If the restart is a true one, the chain is about to stall here.
 		return
 	}
-	e.takeRestart(handovers)
+	// After a fork a relay hears no more from its ledger node, and nor does any other that it could ask.
+	if isNew || e.roster.IsRelay(e.self) && (isVetted || e.alarm.fork != nil) || e.consent.poll.allows(e.roster, from, change.Hash()) {
+		e.takeRestart(handovers)
+	}
 }
 
 // takeRestart follows a restart. The validator stops, saves it, and is opened again, since

@@ -4,7 +4,7 @@ import { type Certificate, type Electorate, type Header, type Quorum, isUnsigned
 import type { Genesis } from "./genesis.js";
 import { parseObject } from "./json.js";
 import { checkedHeightBits } from "./instruction.js";
-import { GivenUp, type Restart, type RestartTerms, UnconfirmedRestart, applyRestart, countApprovals, keeps, restartIn } from "./restart.js";
+import { GivenUp, type Restart, type RestartTerms, UnconfirmedRestart, Unproven, applyRestart, countApprovals, keeps, restartIn } from "./restart.js";
 import { listOf, objectOf, text } from "./shape.js";
 import { type Change, type Table, applyChange, readChange } from "./table.js";
 import { unlessAborted } from "./transport.js";
@@ -37,6 +37,14 @@ function readHandover(bytes: Uint8Array): Handover {
   return { ...parts, bytes, id: (terms ?? parts.change).id, terms };
 }
 
+function unlessInvalid<T>(read: () => T): T | undefined {
+  try {
+    return read();
+  } catch (error) {
+    if (!(error instanceof Invalid)) throw error;
+  }
+}
+
 const placeOf = (entries: Entry[], id: Uint8Array): number => entries.findIndex(({ table }) => equal(table.id, id));
 
 /** maxRivalBytes bounds what is kept of a node's handovers while its restart is looked for. */
@@ -64,6 +72,9 @@ export class History {
 
   /** onExtend is called after each new handover, or each file or page of them. */
   onExtend?: () => void;
+
+  /** isDenied is asked before a node's restart is taken, unless that is confirmed. It is given a test of an answer to `request`. */
+  isDenied?: (id: string, request: string, shows: (answer: string) => boolean) => Promise<boolean>;
 
   constructor(private readonly genesis: Genesis) {
     this.entries = [{ table: genesis, height: genesis.predecessor?.height ?? 0n, timeMs: 0n }];
@@ -250,6 +261,7 @@ export class History {
       return { handovers: handovers.map(({ proof }: { proof: string }) => fromBase64(proof)), more };
     };
     const take = async (handovers: Uint8Array[]) => {
+      for (const bytes of handovers) await this.checkNotDenied(bytes);
       for (const _ of this.extending(handovers)) await this.nextTurn();
     };
     for (let had; had !== this.latest;) {
@@ -264,6 +276,16 @@ export class History {
         await take(rivals);
       }
     }
+  }
+
+  /** checkNotDenied throws for a restart that credible nodes have not taken. Only they can tell whether the ledger still takes its signers' word. */
+  private async checkNotDenied(bytes: Uint8Array): Promise<void> {
+    const terms = unlessInvalid(() => readHandover(bytes).terms); // The handovers before a malformed one still count.
+    if (!terms || placeOf(this.entries, terms.id) >= 0 || this.confirmed.has(toHex(terms.id))) return;
+    const id = toHex(terms.id);
+    const shows = (answer: string) => (JSON.parse(answer).handovers ?? []).slice(0, 1).some(({ proof }: { proof: string }) => equal(readHandover(fromBase64(proof)).id, terms.id));
+    if (!(await this.isDenied?.(id, JSON.stringify({ afterEpoch: terms.epoch - 1 }), shows))) return;
+    throw new Error(`it shows the restart ${id}, which nodes with a third of stake have not taken. If the operators have announced this very id, confirm it`);
   }
 
   /** findRestart gives the handovers that a node has and this history lacks, if they lead to a restart. */
@@ -308,7 +330,9 @@ export class History {
   checkKept(...headers: Header[]): void {
     for (const { terms, restart } of this.cuts) {
       const lost = headers.find((header) => !keeps(terms, header));
-      if (lost) throw new GivenUp(restart, lost.height);
+      if (!lost) continue;
+      // A key that the ledger has revoked may have signed it.
+      throw this.confirmed.has(restart.id) ? new GivenUp(restart, lost.height) : new Unproven(restart, lost.height, false, true);
     }
   }
 

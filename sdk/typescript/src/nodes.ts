@@ -9,7 +9,7 @@ import type { Signer } from "./instruction.js";
 import type { Verifier } from "./receipt.js";
 import { observerNumber, validatorsByKey } from "./table.js";
 import { PassedOver, type Post, StreamEnded, boundedStream, fetchStream, messagesOf, postBy, unlessAborted } from "./transport.js";
-import { Trust } from "./trust.js";
+import { type Speaker, Trust } from "./trust.js";
 import { check, fromBase64, join, toBase64URL, u32, u64 } from "./wire.js";
 
 /** An Archive is a node that keeps all history. */
@@ -108,6 +108,7 @@ export class Nodes {
   private readonly numbers = new Map<string, number>();
   private readonly nameless = new Set<string>();
   private batchers = new Set<string | undefined>();
+  private readonly polls = new Map<string, Promise<boolean>>();
   private hasSifted = false;
   private searchedAt = -Infinity;
   /** The newest block that a node has shown, with the last epoch that was known then, how often one was asked for, and when last. */
@@ -129,6 +130,7 @@ export class Nodes {
     this.post = Object.assign(bounded, { stream: boundedStream(post.stream ?? fetchStream) });
     const named = new Map(Array.isArray(nodes) ? Array.from(this.numbers, ([node, number]) => [number, node]) : []);
     this.trust = new Trust(own.map(withoutSlash), () => verifier.history.latest, (table, validator) => named.get(validator) ?? nodeOf(table, this.listed, validator));
+    verifier.history.isDenied = (...question) => this.isDenied(...question);
     this.patienceMs = patienceMs ?? verifier.history.latest.parameters.block_interval_ms + decisionMs;
     this.sendingPatienceMs = patienceMs ?? Math.max(this.patienceMs, usualGapMs + decisionMs);
     this.gapMs = Math.max(minGapMs, this.patienceMs / (copiesPerWait + 1));
@@ -221,6 +223,25 @@ export class Nodes {
     await this.verifier.history.fetch(node, (request) => this.post(urlOf(node, "ListHandovers"), request, signal), signal);
     this.stopped.throwIfAborted();
     this.followTable();
+  }
+
+  /** isDenied reports whether credible nodes lack a restart, and no credible ones have it. Callers share one round of questions. */
+  private isDenied(id: string, request: string, shows: (answer: string) => boolean): Promise<boolean> {
+    const poll = async () => {
+      const [taken, lacking, signal]: [Speaker[], Speaker[], AbortSignal] = [[], [], AbortSignal.timeout(graceMs)];
+      await new Promise<unknown>((enough) => {
+        const ask = async (node: string) => {
+          const speaker: Speaker = { node };
+          const answer = await this.post(urlOf(node, "ListHandovers"), request, signal, {}, (key) => (speaker.key = key));
+          (shows(answer) ? taken : lacking).push(speaker);
+          if (this.trust.credible(taken)) enough(undefined);
+        };
+        Promise.allSettled(this.line.map(ask)).then(enough);
+      });
+      return !this.trust.credible(taken) && this.trust.credible(lacking);
+    };
+    if (!this.polls.has(id)) this.polls.set(id, poll().finally(() => this.polls.delete(id)));
+    return this.polls.get(id)!;
   }
 
   /** search asks any validator whether the table has changed, since a relay that fails may have retired, and so may all the others. */

@@ -36,10 +36,14 @@ export class GivenUp extends Invalid {
 export class Unproven extends Invalid {
   override name = "Unproven";
 
-  /** If it is unlisted, its signatures are sound. Otherwise it rests on later blocks, which are lost, and nothing in it has been checked. */
-  constructor(readonly restart: Restart, readonly height: bigint, readonly isUnlisted = false) {
+  /**
+   * If it is unlisted, its signatures are sound. Otherwise nothing in it has been checked: it rests on later blocks, which are lost,
+   * or a restart that is not confirmed would give it up.
+   */
+  constructor(readonly restart: Restart, readonly height: bigint, readonly isUnlisted = false, readonly isUnconfirmed = false) {
     const why = isUnlisted ? "it may be of the chain that was lost, since it is older than the blocks that are listed in" : "only a later block proves it, and that was lost in";
-    super(`it is of height ${height}, and ${why} the restart ${restart.id}: a party to it finds out whether it stands by asking again`);
+    super(isUnconfirmed ? `its proof is of height ${height}, and may have been undone by the restart ${restart.id}, which you have not confirmed` :
+      `it is of height ${height}, and ${why} the restart ${restart.id}: a party to it finds out whether it stands by asking again`);
   }
 }
 
@@ -66,8 +70,8 @@ export interface RestartTerms {
   base: Header;
   /** The hashes of the blocks just below the base, lowest first. */
   kept: Uint8Array[];
-  /** The heights of the blocks that it declares lost. */
-  lost: bigint[];
+  /** The blocks that it declares lost. One whose hash is zeros is only a mark. */
+  lost: { height: bigint; block: Uint8Array }[];
   /** The change that was running at the base. */
   started?: Change;
   stakes: [number, bigint][];
@@ -78,8 +82,6 @@ export interface RestartTerms {
 }
 
 const kindOfRestart = 7;
-/** Release 0.3 listed 2,000 blocks when it could not trace a lost chain, and did not say so. */
-const longestTraced = 1998;
 const [maxKept, maxLost, maxDropped, maxEpoch] = [60_000, 1024, 4096, 2 ** 31 - 1];
 
 /** restartIn reads a change's one amendment, if that is a restart. */
@@ -97,7 +99,7 @@ export function restartIn({ epoch, base: from, amendments }: Change): RestartTer
   check(after === 0n, "a restart follows no amendment");
   check(endorsements?.length !== 0, "an empty list of endorsements is left out"); // Only a ledger can check them.
   return Reader.whole(terms, "a restart", (reader) => {
-    const [base, kept, lost] = [readHeader(reader), reader.list(maxKept, () => reader.hash()), reader.list(maxLost, () => ({ height: reader.u64(), block: reader.hash() }).height)];
+    const [base, kept, lost] = [readHeader(reader), reader.list(maxKept, () => reader.hash()), reader.list(maxLost, () => ({ height: reader.u64(), block: reader.hash() }))];
     const [started, stakes] = [reader.flag() ? readChange(reader) : undefined, readStakes(reader)];
     reader.list(maxValidators, () => reader.take(16)); // the nonces of new signing records
     const halts = reader.list(maxValidators, () => readHalts(reader));
@@ -147,7 +149,8 @@ export function* applyRestart({ chainId, predecessor }: Genesis, from: Table, la
   check(base.height % 2n === 0n && equal(base.contents, hash("tidewater/contents", u8(0))) && kept.length < base.height, "the restart's base is no closing block, or has fewer ancestors than it keeps");
   check(started ? base.next === 2 * started.epoch - 1 : base.next <= 2 * from.epoch, "the restart's base names a table that it does not replace");
   const restsOnOperatorsAlone = declaresLoss || halted <= from.totalStake / 3n;
-  const mayGoDeeper = declaresLoss && (kept.length > longestTraced || lost.some((height) => height <= common)) && common > (predecessor?.height ?? 0n);
+  const isMarkedTraced = lost.some(({ height, block }) => height === common + 1n && block.every((byte) => byte === 0));
+  const mayGoDeeper = declaresLoss && !isMarkedTraced && common > (predecessor?.height ?? 0n);
   const restart = { id: toHex(terms.id), epoch, timeMs, common, base: base.height, restsOnOperatorsAlone, declaresLoss, mayGoDeeper };
   return { restart, started, table: amendStakes({ ...(started ?? from), validators: last.validators }, epoch, terms.id, terms.stakes) };
 }

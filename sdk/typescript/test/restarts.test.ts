@@ -3,6 +3,7 @@ import { copyFileSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { Client, GivenUp, Invalid, MissingHandover, type Terms, UnconfirmedRestart, Unproven, Verifier, parseGenesis, verifyAuthorisation, verifyStatement } from "../src/index.js";
+import { Nodes } from "../src/nodes.js";
 import { loadVerifier, pinnedPost } from "../src/pinned.js";
 import { trade } from "./devnet.js";
 import { inRepository, temporaryDirectory } from "./files.js";
@@ -59,11 +60,27 @@ test("a restart is saved at once, and only the owner's own file confirms it", ()
   verifier = loadVerifier(path);
   take(named("the restart"));
   verifier = loadVerifier(path);
-  assert.equal(judge(named("a receipt above the base")), "given up");
+  assert.equal(judge(named("a receipt above the base")), "unproven");
   assert.equal(judge(named("a receipt of the new table")), "unconfirmed");
   writeFileSync(join(path, "../handovers.confirmed"), `${verifier.history.restarts[0].id}\r\n`);
   verifier = loadVerifier(path);
   assert.equal(judge(named("a receipt of the new table")), "accepted");
+  assert.equal(judge(named("a receipt above the base")), "given up");
+});
+
+// Bug 1485.
+test("a client passes over a restart that credible nodes lack, unless credible nodes have it", async () => {
+  const nodes = genesis.relays.map((validator) => ({ node: `https://node${validator}.invalid`, validator }));
+  const meet = async (having: number, listed = nodes.length) => {
+    const post = async (url: string) => JSON.stringify({ handovers: nodes.slice(0, having).some(({ node }) => url.startsWith(node)) ? [{ proof: named("the restart").handovers![0] }] : [] });
+    verifier = new Verifier(genesis);
+    await new Nodes(verifier, { nodes: nodes.slice(0, listed), post }).fetchHandovers(nodes[0].node, AbortSignal.timeout(60_000));
+  };
+  await assert.rejects(meet(1), /have not taken/);
+  assert.equal(judge(named("a receipt above the base")), "accepted");
+  await assert.rejects(meet(Math.ceil(nodes.length / 2)), UnconfirmedRestart);
+  await assert.rejects(meet(1, 1), UnconfirmedRestart);
+  assert.equal(judge(named("a receipt above the base")), "unproven");
 });
 
 test("on a real network, a client stops at a restart, and what was undone settles once", { timeout: 300_000 }, async (t) => {

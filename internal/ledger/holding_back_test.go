@@ -1,0 +1,53 @@
+package ledger
+
+import (
+	"math"
+	"slices"
+	"testing"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+)
+
+// Bug 1496. The restart's first block is an emergency block, and the chain moves only two hours after the draft.
+func TestADeclaredLossPutsOffTradesAndNoticesUntilDesksHaveHadTheirTime(t *testing.T) {
+	const hour = 3_600_000
+	l, ended := foundDepository(t, nil, nil, func(file *genesis.File) { file.Roles.RecoveryDelay = 60_000 }), map[string]instruction.Outcome{}
+	base := l.now
+	declaredAt, resumes := base+hour, base+3*hour
+	end := resumes + epoch.RenewalTime.Milliseconds()
+	run := func(block Block, instructions ...instruction.Instruction) {
+		for _, in := range instructions {
+			in.Expiry = math.MaxInt64
+			cosigners := map[bool][]uint64{true: {1}}[in.Kind.ByOperators()]
+			block.Bodies = append(block.Bodies, ledgertest.SignedTogether(ledgertest.Body(in, nil, cosigners...), block.Time))
+		}
+		for _, leaf := range l.Apply(block).Leaves {
+			if in, _ := instruction.DecodeBody(leaf.Body); leaf.Outcome.Ended() {
+				ended[in.Ref] = leaf.Outcome
+			}
+		}
+		l.Commit()
+	}
+	dated := func(ref string, giveUp int64) instruction.Instruction {
+		return payment(ref, 0, 2, 1, instruction.Schedule{Due: base + 1, GiveUp: giveUp})
+	}
+	announcement := instruction.Instruction{Kind: instruction.AnnounceKey, Ref: "notice", Subject: 2, Key: ledgertest.Key(2, 1), Governance: instruction.Governance{Version: 1}}
+	run(Block{Time: base}, dated("held", 0), dated("left", 0), dated("hurried", end-1), announcement)
+	restarted := *l.Membership().Succession().Epoch
+	restarted.Number, restarted.Restarted, restarted.Restarts = 1000, 1000, 1
+	run(Block{Time: base + 1, Restart: &restarted, RestartTerms: &epoch.Restart{Time: uint64(declaredAt), Lost: []epoch.LostBlock{{Height: 9}}}, PossibleLossAt: declaredAt})
+	run(Block{Time: resumes, PossibleLossAt: declaredAt}, payment("new", 0, 2, 1, instruction.Schedule{}))
+	run(Block{Time: end - 1, PossibleLossAt: declaredAt}, instruction.Instruction{Kind: instruction.Hold, Ref: "hold", Target: "held"})
+	if ended["left"] != 0 || ended["hold"] != instruction.Settled || ended["new"] != instruction.Settled || ended["hurried"] != instruction.Lapsed {
+		t.Errorf("by the end of the desks' time, these have ended: %v", ended)
+	}
+	if notices := l.Membership().Governance().Notices; !slices.ContainsFunc(notices, func(n Notice) bool { return n.Until == end }) {
+		t.Errorf("the notices are %v", notices)
+	}
+	if run(Block{Time: end, PossibleLossAt: declaredAt}); ended["left"] != instruction.Settled || ended["held"] != 0 {
+		t.Errorf("afterwards these have ended: %v", ended)
+	}
+}
