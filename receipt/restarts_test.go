@@ -49,7 +49,7 @@ func TestSharedRestarts(t *testing.T) {
 	var steps []restartStep
 	if *update {
 		s := &forkedChain{t: t}
-		for _, add := range []func(){s.fork, s.forgingOperators, s.falseRestarts, s.rivalHandovers, s.replacedOperators, s.runningChange, s.lostWitnesses, s.shortList, s.carriedKeys, s.unlistedHistory, s.unmarkedList} {
+		for _, add := range []func(){s.fork, s.forgingOperators, s.falseRestarts, s.rivalHandovers, s.replacedOperators, s.runningChange, s.lostWitnesses, s.shortList, s.carriedKeys, s.unlistedHistory, s.unmarkedList, s.fromTheOrigin, s.belowAnEarlierRestart} {
 			s.begin()
 			add()
 		}
@@ -339,6 +339,31 @@ func (s *forkedChain) unmarkedList() {
 	s.give("the restart without a mark", accepted, unmarked)
 	s.show("a receipt below the unmarked list", unproven, s.receiptAt(s.kept, 3))
 	s.show("a receipt in the unmarked list", accepted, s.receiptAt(s.kept, 5))
+}
+
+// Bug 1557.
+func (s *forkedChain) fromTheOrigin() {
+	restart, old := s.SignRestart(s.History.Latest(), &epoch.Restart{Base: s.Origin.Header}, operators...), s.receiptAt(s.kept, 1)
+	must.Do(s.History.TakeRestart([]*epoch.Handover{restart}))
+	s.afresh("a desk of a chain that stalled at its origin", restart)
+	s.give("a restart from the origin", accepted, restart)
+	s.show("a receipt of the first block after that", accepted, s.receiptAt(s.grow(s.kept[:1], 2, 3), 1))
+	s.show("a receipt of the first table's first block", givenUp, old)
+}
+
+// Bug 1555.
+func (s *forkedChain) belowAnEarlierRestart() {
+	kept, undone := s.receiptAt(s.kept, 3), s.receiptAt(s.kept, 5)
+	handover := s.changeAt(8, retiring(10))
+	between := s.receiptAt(s.grow([]*chain.Block{10: {Header: s.Header(chain.Alone(1), 10)}}, 12, 2), 11)
+	first := s.Restart([]chain.Header{s.Header(chain.Alone(1), 14)}, operators...)
+	second := s.Restart([]chain.Header{s.kept[4].Header}, operators...)
+	s.afresh("a desk after a restart from before a handover and a restart", first, second)
+	s.give("the handover and both restarts", accepted, handover, first, second)
+	s.show("a receipt from before all three", accepted, kept)
+	s.show("a receipt of the first table above the last base", givenUp, undone)
+	s.show("a receipt of the table whose handover stays", givenUp, between)
+	s.show("a receipt of the last table, below that handover", accepted, s.receiptAt(s.grow(s.kept[:5], 6, 3), 5))
 }
 
 // Bug 1563: the block that proves a receipt by history is itself below the list.

@@ -107,3 +107,42 @@ func TestADeskHasTimeToRenewAHoldAfterARestart(t *testing.T) {
 		t.Errorf("the trade has settled before its desk could hold it again:\n%s", output)
 	}
 }
+
+// Bugs 1555 and 1557.
+func TestANetworkIsRestartedAtItsOriginAndLaterFromBeforeAHandoverAndARestart(t *testing.T) {
+	d := foundDisaster(t, 250, 25, 25, 25, 25)
+	const pay = "pay --from 3/1 --to 4/1 --currency USD --amount 1 --timeout 3m --key members/3.key --ref "
+	restart := func() {
+		id := regexp.MustCompile(`Restart (\w{64})`).FindStringSubmatch(d.succeed("restart draft --wait 0s" + d.halt(d.homes...)))[1]
+		d.succeed("restart sign restart.json --key members/1.key")
+		d.succeed("restart install restart.json --home " + d.homes[0])
+		d.shell("rm restart.json")
+		d.start(d.homes...)
+		d.await("restart confirm "+id, "base_height")
+	}
+	d.shell("rm -r validators/*/data/signing")
+	d.start(d.homes...)
+	for _, home := range d.homes {
+		d.awaitLog(home, "opened the ledger")
+	}
+	d.stop(d.homes...)
+	restart()
+	d.succeed(pay + "KEPT --receipt kept.json")
+	d.restartFromBackup(func() {
+		d.succeed("set-stake --key members/1.key --ref STAKE --timeout 3m 0=30")
+		d.succeed("governance --wait --timeout 3m")
+		d.succeed(pay + "UNDONE --receipt undone.json")
+		d.stop(d.homes...)
+		restart()
+		d.succeed(pay + "LATER")
+	})
+	d.succeed(pay + "UNDONE")
+	d.fail("verify undone.json", "given up")
+	d.succeed("set-stake --key members/1.key --ref STAKE-2 --timeout 3m 1=30")
+	d.succeed("governance --wait --timeout 3m")
+	d.succeed("status KEPT --key members/3.key --receipt kept.json")
+	d.succeed("verify kept.json")
+	if exported := d.succeed("export --key members/3.key"); strings.Count(exported, "UNDONE") != 1 || strings.Contains(exported, "LATER") {
+		t.Error(exported)
+	}
+}

@@ -34,20 +34,23 @@ func TestADeclaredLossPutsOffTradesAndNoticesUntilDesksHaveHadTheirTime(t *testi
 	dated := func(ref string, giveUp int64) instruction.Instruction {
 		return payment(ref, 0, 2, 1, instruction.Schedule{Due: base + 1, GiveUp: giveUp})
 	}
+	side := func(kind instruction.Kind, ref string) instruction.Instruction {
+		return sale(kind, ref, 0, 2, 1, 1, instruction.Schedule{Wait: true})
+	}
 	announcement := instruction.Instruction{Kind: instruction.AnnounceKey, Ref: "notice", Subject: 2, Key: ledgertest.Key(2, 1), Governance: instruction.Governance{Version: 1}}
-	run(Block{Time: base}, dated("held", 0), dated("left", 0), dated("hurried", end-1), announcement)
+	run(Block{Time: base}, dated("held", 0), dated("left", 0), dated("hurried", end-1), announcement, side(instruction.Deliver, "sale"))
 	restarted := *l.Membership().Succession().Epoch
 	restarted.Number, restarted.Restarted, restarted.Restarts = 1000, 1000, 1
 	run(Block{Time: base + 1, Restart: &restarted, RestartTerms: &epoch.Restart{Time: uint64(declaredAt), Lost: []epoch.LostBlock{{Height: 9}}}, PossibleLossAt: declaredAt})
-	run(Block{Time: resumes, PossibleLossAt: declaredAt}, payment("new", 0, 2, 1, instruction.Schedule{}))
+	run(Block{Time: resumes, PossibleLossAt: declaredAt}, payment("new", 0, 2, 1, instruction.Schedule{}), side(instruction.Receive, "purchase"))
 	run(Block{Time: end - 1, PossibleLossAt: declaredAt}, instruction.Instruction{Kind: instruction.Hold, Ref: "hold", Target: "held"})
-	if ended["left"] != 0 || ended["hold"] != instruction.Settled || ended["new"] != instruction.Settled || ended["hurried"] != instruction.Lapsed {
+	if ended["left"] != 0 || ended["sale"] != 0 || ended["hold"] != instruction.Settled || ended["new"] != instruction.Settled || ended["hurried"] != instruction.Lapsed {
 		t.Errorf("by the end of the desks' time, these have ended: %v", ended)
 	}
 	if notices := l.Membership().Governance().Notices; !slices.ContainsFunc(notices, func(n Notice) bool { return n.Until == end }) {
 		t.Errorf("the notices are %v", notices)
 	}
-	if run(Block{Time: end, PossibleLossAt: declaredAt}); ended["left"] != instruction.Settled || ended["held"] != 0 {
+	if run(Block{Time: end, PossibleLossAt: declaredAt}); ended["left"] != instruction.Settled || ended["sale"] != instruction.Settled || ended["held"] != 0 {
 		t.Errorf("afterwards these have ended: %v", ended)
 	}
 }

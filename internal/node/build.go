@@ -253,7 +253,7 @@ func (l *ledgerNode) failTrial() {
 func (l *ledgerProcess) keepReplayStarts(ctx context.Context) error {
 	history := time.Duration(min(cmp.Or(l.Home.History.KeepBlocks, config.Default().History.KeepBlocks), math.MaxUint32)) * time.Second
 	for sleep(ctx, startsInterval) {
-		if err := replay.KeepStart(l.data, history, l.Now()); err != nil {
+		if err := replay.KeepStart(l.data, len(l.history.Cuts()), history, l.Now()); err != nil {
 			l.log.Warn("can't keep a checkpoint for `tidewater build replay`", "error", err)
 		}
 	}

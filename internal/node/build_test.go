@@ -93,7 +93,7 @@ func TestAReplayGoesBackToAKeptCheckpointAndLeavesTheLedgerAsItWas(t *testing.T)
 	v.awaitVoting(12)
 	const day = 24 * time.Hour
 	for hours := range 31 {
-		n.check(replay.KeepStart(ledger, day, time.Unix(int64(3600*hours), 0)))
+		n.check(replay.KeepStart(ledger, 0, day, time.Unix(int64(3600*hours), 0)))
 	}
 	if kept := must.Get(filepath.Glob(ledger + "/replay-starts/*")); len(kept) != 4 || filepath.Base(kept[2]) != fmt.Sprint(18*3600) {
 		t.Errorf("of 30 hours it has kept %v", kept)

@@ -29,6 +29,9 @@ type Ancestry struct {
 
 // verify checks the proof. The history ends with the epoch that the restart replaces, and stays as it is.
 func (a *Ancestry) verify(terms *epoch.Restart, history *epoch.History) error {
+	if terms.Base == history.First().Origin.Header && len(terms.Kept) == 0 { // The genesis file proves it.
+		return nil
+	}
 	next, kept := a.Certificate.Block, line(nil)
 	for i, header := range a.Headers {
 		if header.Hash() != next {
@@ -66,6 +69,9 @@ func (s *Survey) Prove(handovers []*epoch.Handover) (*Ancestry, error) {
 	history, err := follow(s.origin, handovers[:len(handovers)-1])
 	if err != nil {
 		return nil, err
+	}
+	if terms.Base == history.First().Origin.Header {
+		return &Ancestry{Certificate: handovers[len(handovers)-1].Seal}, nil
 	}
 	var certificates []*chain.Certificate
 	laters := [][]*epoch.Handover{nil}

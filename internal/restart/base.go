@@ -65,7 +65,11 @@ func (s *Survey) chooseBase(network *chain.Network, keep *source) (base *chain.H
 			}
 		}
 	}
-	if base == nil {
+	// A chain that has no closing block has no receipts either.
+	if origin := network.Origin.Header; base == nil && keep == nil && !slices.ContainsFunc(claims, func(c sourcedClaim) bool { return c.Height > origin.Height+1 }) {
+		base, ledgers = &origin, held.ledgers[origin.Hash()]
+	}
+	if ledgers == nil {
 		return nil, nil, errors.New("no report has a ledger to go on from: put one back on a relay, from a backup or a bucket, and halt that relay again")
 	}
 	return base, ledgers, nil
@@ -160,7 +164,7 @@ func (s *Survey) meets(kept line, height uint64, block chain.Hash) (_ uint64, is
 // can't be told, it is the lowest height that is known.
 func (s *Survey) losses(network *chain.Network, kept line) (losses []Loss, common uint64) {
 	base, named := &kept[0], map[chain.Hash]bool{}
-	common = base.Height - 1
+	common = max(base.Height, 1) - 1
 	var isOutdone bool // by a ratified child of the base, or by the base itself
 	for _, claimed := range s.claims(network) {
 		meeting, isKnown, differs := s.meets(kept, claimed.Height, claimed.Block)

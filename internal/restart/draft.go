@@ -177,6 +177,9 @@ func (s *Survey) declare(terms *epoch.Restart, network *chain.Network, options O
 	if rival := slices.IndexFunc(losses, func(loss Loss) bool { return loss.IsRival }); rival >= 0 && options.Keep == "" {
 		return losses, fmt.Errorf("%w: %v, conflicts with block %v of height %d", ErrForked, losses[rival], terms.Base.Hash(), terms.Base.Height)
 	}
+	if slices.ContainsFunc(losses, func(loss Loss) bool { return loss.IsRival }) && !s.singlesOut(options.Keep, kept, common) {
+		return losses, fmt.Errorf("%w: the ledger of %s ends before the chains parted, after height %d", ErrForked, options.Keep, common)
+	}
 	if len(losses) > 0 && !options.DeclareLoss {
 		return losses, fmt.Errorf("%w: the best block that the survivors can go on from is of height %d", ErrLoss, terms.Base.Height)
 	}
@@ -184,7 +187,7 @@ func (s *Survey) declare(terms *epoch.Restart, network *chain.Network, options O
 		(options.Keep != "" && common < lowest && s.partsBelow(network, kept) || s.forksBelow(network, lowest) || s.mayReachFurther(kept, losses)) {
 		return losses, fmt.Errorf("%w: the chains may have parted below height %d", ErrTooShort, lowest)
 	}
-	if terms.Base.Height-1-common > epoch.MaxKept {
+	if terms.Base.Height > common+1+epoch.MaxKept {
 		return losses, fmt.Errorf("the chains parted over %d heights before the base", epoch.MaxKept)
 	}
 	for height := common + 1; height < terms.Base.Height; height++ {
@@ -198,6 +201,16 @@ func (s *Survey) declare(terms *epoch.Restart, network *chain.Network, options O
 		terms.Lost = append(terms.Lost, loss.LostBlock)
 	}
 	return losses, nil
+}
+
+// singlesOut reports whether a source shows a block that only the kept chain has.
+func (s *Survey) singlesOut(name string, kept line, common uint64) bool {
+	return slices.ContainsFunc(s.sources, func(each *source) bool {
+		return each.name == name && slices.ContainsFunc(each.claims, func(c claim) bool {
+			meeting, isKnown, differs := s.meets(kept, c.Height, c.Block)
+			return isKnown && !differs && meeting > common
+		})
+	})
 }
 
 // partsBelow reports whether some ledger's chain is not known to meet the line, though it reaches as low as that does.

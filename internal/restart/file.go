@@ -116,6 +116,9 @@ func Describe(restart *epoch.Handover, from, next *epoch.Epoch) (lines []string)
 	terms, base := restart.Change.Restart, &restart.Header
 	say("Restart %v replaces epoch %d with epoch %d.", next.ID, from.Number, next.Number)
 	say("It goes on from block %v of height %d, dated %s.", base.Hash(), base.Height, time.UnixMilli(int64(base.Time)).UTC().Format(time.RFC3339))
+	if base.Parent == from.Chain {
+		say("That is the chain's start, so it keeps no block at all. No file shows that there has been a receipt.")
+	}
 	if len(terms.Kept) > 0 {
 		say("It gives up any other chain that has parted from this one after height %d.", terms.Common())
 	}

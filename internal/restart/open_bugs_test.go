@@ -3,9 +3,7 @@ package restart
 import (
 	"testing"
 
-	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
-	"github.com/tidewater-clearing/tidewater/internal/protocol/chain/chaintest"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
@@ -48,31 +46,11 @@ func TestSignersNeedNotTrustTheDrafterForWhereTheChainsParted(t *testing.T) {
 	}
 }
 
-func TestABackupFromBeforeAHandoverAndARestartCanBeGoneOnFrom(t *testing.T) {
-	if openbug.Fails(t, 1555, "its base is below the handover to epoch 1") {
+func TestABackupFromBeforeNewOperatorsAndARestartCanBeGoneOnFrom(t *testing.T) {
+	if openbug.Fails(t, 1555, "find a later ledger") {
 		return
 	}
-	w := world{chaintest.New(t, []uint64{1, 1, 1, 1}, ledgertest.Found)}
-	survey := w.survey(w.grow(nil, 10, 0), 100)
-	first, second := ledgertest.Signer(0, 0), ledgertest.Signer(1, 0)
-	handover := w.Change(20, w.Approve(&epoch.SetStakes{Stakes: []epoch.Stake{{Validator: 0, Amount: 2}}}, first, second))
-	earlier := w.Restart([]chain.Header{w.Header(chain.Alone(1), 24)}, first, second)
-	for i, each := range survey.sources {
-		each.Handovers, each.Halt, each.Nonce = []*epoch.Handover{handover, earlier}, nil, chain.Nonce{byte(1 + i)}
-	}
-	_, _, err := survey.Draft(Options{DeclareLoss: true})
-	must.Succeed(t, err)
-}
-
-func TestAChainThatStallsBeforeItsFirstBlockCanBeRestarted(t *testing.T) {
-	if openbug.Fails(t, 1557, "no report has a ledger to go on from") {
-		return
-	}
-	w := newWorld(t)
-	survey := NewSurvey(w.History.Fork())
-	for i, name := range []string{"a", "b", "c", "d"} {
-		survey.AddReport(name, &Report{Key: w.VoteKeys[i].Public(), Nonce: chain.Nonce{byte(1 + i)}, Ledger: []chain.Header{w.Origin.Header}})
-	}
-	_, _, err := survey.Draft(Options{})
-	must.Succeed(t, err)
+	must.Succeed(t, draftFromBefore(t, func(base *epoch.Epoch) epoch.Terms {
+		return &epoch.SetOperators{Operators: base.Operators[:2], Threshold: 2}
+	}))
 }

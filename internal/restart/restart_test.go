@@ -179,3 +179,51 @@ func TestAFileOfAnEarlierRestartShowsNoSurvivor(t *testing.T) {
 		}
 	}
 }
+
+// Bug 1832.
+func TestKeepMustNameARelayThatIsOnOnlyOneChain(t *testing.T) {
+	w := newWorld(t)
+	common := w.grow(nil, 8, 0)
+	survey := NewSurvey(w.History.Fork())
+	for i, blocks := range [][]*chain.Block{common[:7], w.grow(common, 20, 1), w.grow(common, 30, 2), w.grow(common, 30, 2)} {
+		survey.AddReport(string(rune('a'+i)), w.report(i, blocks, 100))
+	}
+	if handovers, _, err := survey.Draft(Options{Keep: "a", DeclareLoss: true}); !errors.Is(err, ErrForked) {
+		t.Errorf("it drafts %d handovers: %v", len(handovers), err)
+	}
+	if handovers, _, err := survey.Draft(Options{Keep: "b", DeclareLoss: true}); err != nil || handovers[0].Header.Height > 20 {
+		t.Errorf("it doesn't keep the shorter chain: %v", err)
+	}
+}
+
+// draftFromBefore drafts from a backup that is older than a handover and a restart.
+func draftFromBefore(t *testing.T, change func(*epoch.Epoch) epoch.Terms) error {
+	w := world{chaintest.New(t, []uint64{1, 1, 1, 1}, ledgertest.Found)}
+	survey := w.survey(w.grow(nil, 10, 0), 100)
+	first, second := ledgertest.Signer(0, 0), ledgertest.Signer(1, 0)
+	handover := w.Change(20, w.Approve(change(w.History.Latest()), first, second))
+	earlier := w.Restart([]chain.Header{w.Header(chain.Alone(1), 24)}, first, second)
+	for i, each := range survey.sources {
+		each.Handovers, each.Halt, each.Nonce = []*epoch.Handover{handover, earlier}, nil, chain.Nonce{byte(1 + i)}
+	}
+	_, _, err := survey.Draft(Options{DeclareLoss: true})
+	return err
+}
+
+// Bug 1555.
+func TestABackupFromBeforeAHandoverAndARestartCanBeGoneOnFrom(t *testing.T) {
+	must.Succeed(t, draftFromBefore(t, func(*epoch.Epoch) epoch.Terms {
+		return &epoch.SetStakes{Stakes: []epoch.Stake{{Validator: 0, Amount: 2}}}
+	}))
+}
+
+// Bug 1557.
+func TestAChainThatStallsBeforeItsFirstBlockCanBeRestarted(t *testing.T) {
+	w := newWorld(t)
+	survey := NewSurvey(w.History.Fork())
+	for i, name := range []string{"a", "b", "c", "d"} {
+		survey.AddReport(name, &Report{Key: w.VoteKeys[i].Public(), Nonce: chain.Nonce{byte(1 + i)}, Ledger: []chain.Header{w.Origin.Header}})
+	}
+	_, _, err := survey.Draft(Options{})
+	must.Succeed(t, err)
+}

@@ -213,13 +213,15 @@ func checkEveryDeskTakesIt(t *testing.T, w *world, old []*epoch.Handover) {
 // checkVerdicts gives a desk's verifier the proof of each block that was final before the disaster.
 func checkVerdicts(t *testing.T, w *world, signed *epoch.Handover, proofs map[uint64]*chain.Finality, finals map[uint64]chain.Header) {
 	verifier := must.Get(receipt.NewVerifierOf(w.network.Genesis, w.history.Scheme()))
-	verifier.Confirm(signed.Change.Hash())
+	for _, each := range w.history.Restarts() {
+		verifier.Confirm(each.Change.Hash())
+	}
 	for _, handover := range w.history.Handovers(0, maxHandovers) {
 		must.Succeed(t, verifier.Extend(handover.Append(nil)))
 	}
 	for height, proof := range proofs {
 		block, err := verifier.VerifyBlock(proof.Append(nil))
-		if last := verifier.Restarts()[0]; err == nil && last.MayGoDeeper && proof.Headers[len(proof.Headers)-1].Height <= last.Common && block.CheckListed() == nil {
+		if last := verifier.Restarts()[verifier.Confirmed()-1]; err == nil && last.MayGoDeeper && proof.Headers[len(proof.Headers)-1].Height <= last.Common && block.CheckListed() == nil {
 			t.Errorf("height %d is below an untraced list, and the verifier vouches for it", height)
 		}
 		switch isKept := height <= signed.Header.Height && w.judge.final[height] == finals[height]; {
@@ -354,6 +356,66 @@ func TestARestartsOwnStakesStandAgainstAnAmendmentThatWasNeverMade(t *testing.T)
 			if got := w.history.Latest().Validators[5].Stake; got != want {
 				t.Errorf("it has a stake of %d", got)
 			}
+		})
+	}
+}
+
+// Bug 1557.
+func TestAChainThatLosesHalfItsStakeBeforeItsFirstBlockGoesOnAfterARestart(t *testing.T) {
+	t.Parallel()
+	w := must.Get(Study{Stakes: []uint64{100, 100, 100, 100, 5}, Parameters: withRelays(4), Changes: true}.world(0))
+	w.machines[2].holdDown()
+	w.machines[3].holdDown()
+	w.warmUp().run(20 * time.Second)
+	if signed := w.halt(slices.Concat(w.machines[:2], w.machines[4:])).finish(t, restart.Options{RetireAbsent: true}); signed.Header.Height != 0 {
+		t.Fatalf("it had reached height %d", signed.Header.Height)
+	}
+	expectTransfer(t, w, time.Minute)
+	checkEveryDeskTakesIt(t, w, nil)
+}
+
+// Bug 1555.
+func TestTransfersResumeFromABackupThatIsOlderThanAHandoverAndARestart(t *testing.T) {
+	testkit.Slow(t)
+	for seed, act := range sinceTheBackup {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			w := must.Get(Study{Stakes: []uint64{150, 100, 100, 100, 5, 5}, Parameters: withRelays(4), Changes: true}.world(uint64(seed)))
+			o, keeper := &w.operators, w.machines[0]
+			o.anchor, w.judge.earlier = keeper, map[uint64]*naive.Ledger{}
+			w.warmUp()
+			change := func(act func(*operators)) {
+				before := w.history.Latest().Number
+				act(o)
+				expect(t, w, 2*time.Minute, "the change is made", func() bool {
+					pending := &w.judge.ledger.Amendments
+					return w.history.Latest().Number > before && pending.Next == nil && len(pending.Waiting) == 0 && o.desks.allAnswered()
+				})
+			}
+			w.run(5 * time.Second)
+			backup := keeper.disk.Backup()
+			change(act)
+			w.halt(w.machines).finish(t, restart.Options{})
+			expectTransfer(t, w, time.Minute)
+			for _, m := range w.machines {
+				release := m.holdDown()
+				m.restoreLedger(w.newDrive().Memory)
+				w.judge.forgive(m)
+				release()
+			}
+			keeper.restoreLedger(backup)
+			r := w.halt(w.machines)
+			proofs, finals := maps.Clone(w.judge.proofs), maps.Clone(w.judge.final)
+			signed := r.finish(t, restart.Options{DeclareLoss: true})
+			if first := w.history.Handovers(0, 1)[0]; signed.Header.Height >= first.Header.Height {
+				t.Fatalf("it goes on from height %d", signed.Header.Height)
+			}
+			w.goBackTo(signed.Header.Height)
+			expectTransfer(t, w, time.Minute)
+			change(sinceTheBackup[2])
+			w.run(time.Minute) // So the chain passes the heights of the handovers that stay.
+			expectTransfer(t, w, promisedWait)
+			checkVerdicts(t, w, signed, proofs, finals)
 		})
 	}
 }

@@ -46,7 +46,7 @@ type PendingAmendments struct {
 	terms   *epoch.Restart
 	// possibleLossAt is the time of the last restart that may have lost receipts.
 	possibleLossAt int64
-	checks  map[bool]int
+	checks         map[bool]int
 	// voided are all the drafts that members' own keys have voided. singly gives each amendment of the track own its own change.
 	voided []voidedDraft
 	singly bool

@@ -36,9 +36,11 @@ func (n *Ledger) holdBack(parentTime int64) {
 		}
 	}
 	for _, t := range n.where(func(t *trade) bool {
-		return t.due < until && t.step != instruction.Unmatched && !t.isSweep() && !t.isLocked()
+		return t.due < until && !t.isSweep() && !t.isLocked()
 	}) {
-		t.due = until
+		if t.due = until; t.step == instruction.Unmatched {
+			continue
+		}
 		if ending := n.roll(t); ending != 0 {
 			n.step(t, ending)
 		} else if t.due > n.lapse(t) {

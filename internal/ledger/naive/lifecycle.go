@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/rule"
 )
 
 // This file and requests.go are docs/specification/lifecycle.md.
@@ -153,6 +154,9 @@ func (n *Ledger) enter(in instruction.Instruction) instruction.Outcome {
 		return instruction.TooManyOpen
 	}
 	outcome, moved := n.advance(t, hasRoom)
+	if other != nil && !outcome.Ended() && t.due > n.lapse(t) && rule.ALossHoldsBackDueTimes.HoldsIn(n.protocol) {
+		outcome = instruction.Lapsed
+	}
 	if !hasRoom && !outcome.Ended() {
 		return instruction.TooManyOpen
 	}
@@ -179,6 +183,9 @@ func (n *Ledger) tradeOf(in instruction.Instruction, own links) (t, other *trade
 		t.sides, t.settings[1] = append(t.sides, other.sides...), other.settings[1]
 	case in.Kind.OneSided():
 		t.step = instruction.Unmatched
+	}
+	if other != nil && rule.ALossHoldsBackDueTimes.HoldsIn(n.protocol) {
+		t.due = max(t.due, other.due)
 	}
 	t.day = n.file.Calendar().DateAt(max(t.due, n.now))
 	if other != nil {

@@ -97,7 +97,7 @@ func (x *Run) transferOf(waiting *trade, interval *state.Interval) (t trade, isT
 	}
 	if t.kind.OneSided() {
 		other := x.matchFor(&in, waiting)
-		if other == nil || x.queues.awaited.counts.Get(t.termsWord()) > 1 || !x.isLive(other) || other.since > x.Now || other.hasLinks() || other.followed ||
+		if other == nil || x.queues.awaited.counts.Get(t.termsWord()) > 1 || !x.isLive(other) || other.since > x.Now || other.due > t.due || other.hasLinks() || other.followed ||
 			x.IsNamed(other.sides[0].Newest.Key) || other.whole != t.whole || x.mayFreeRoom(other, waiting, interval) {
 			return t, false
 		}

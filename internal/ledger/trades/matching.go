@@ -8,6 +8,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/rule"
 )
 
 // Enter takes in an instruction whose trade may stay open: it matches the instruction if it can, and takes the trade as
@@ -56,12 +57,15 @@ func (x *Run) enter(p *state.Prepared, t *trade, lot state.Lot, waiting *trade) 
 	full := other == nil && (waiting == nil || waiting.isAside()) && !x.findRoom(t)
 	switch {
 	case other != nil:
+		due := max(t.due, other.due) // They differ only if a restart has put the earlier side off.
 		if t.agreed == instruction.ToSide {
 			*t = joined(t, other)
 		} else {
 			t.join(other)
 		}
-		t.step, t.borrowed = 0, other.borrowed
+		if t.step, t.borrowed = 0, other.borrowed; rule.ALossHoldsBackDueTimes.HoldsIn(x.Protocol) {
+			t.due = due
+		}
 	case p.Kind.OneSided():
 		t.step = instruction.Unmatched
 	}
@@ -83,6 +87,9 @@ func (x *Run) enter(p *state.Prepared, t *trade, lot state.Lot, waiting *trade) 
 	t.followed = t.followed || t.isGrouped()
 	x.setFirstDay(t)
 	outcome, moved := x.advance(t)
+	if other != nil && !outcome.Ended() && t.due > t.giveUp && rule.ALossHoldsBackDueTimes.HoldsIn(x.Protocol) {
+		outcome = instruction.Lapsed
+	}
 	switch {
 	case waiting != nil && other != nil:
 		x.replace(other, nil)

@@ -27,10 +27,22 @@ const (
 // checkpointParts are linked in this order, so that the newest checkpoint finds all its pieces.
 var checkpointParts = []string{"checkpoints", "pieces"}
 
-// KeepStart keeps a running node's checkpoints for later replays, if that is due. history is how long the node keeps blocks.
-func KeepStart(ledger string, history time.Duration, now time.Time) error {
-	folder := filepath.Join(ledger, startsFolder)
-	kept, err := listStarts(ledger)
+// startsOf returns where the checkpoints since the last restart are. Earlier ones may be of a chain that was given up.
+func startsOf(ledger string, restarts int) string {
+	if restarts == 0 {
+		return filepath.Join(ledger, startsFolder)
+	}
+	return filepath.Join(ledger, startsFolder, fmt.Sprint("after-restart-", restarts))
+}
+
+// KeepStart keeps a running node's checkpoints for later replays, if that is due. history is how long the node keeps blocks, and
+// restarts counts the network's.
+func KeepStart(ledger string, restarts int, history time.Duration, now time.Time) error {
+	folder := startsOf(ledger, restarts)
+	kept, err := listStarts(folder)
+	if err == nil && len(kept) == 0 {
+		err = os.RemoveAll(startsOf(ledger, 0))
+	}
 	if err != nil || len(kept) > 0 && now.Sub(time.Unix(kept[len(kept)-1], 0)) < history/keptStarts {
 		return err
 	}
@@ -42,8 +54,8 @@ func KeepStart(ledger string, history time.Duration, now time.Time) error {
 	return linked{}.add(ledger, filepath.Join(folder, fmt.Sprint(now.Unix())), checkpointParts...)
 }
 
-func listStarts(ledger string) (times []int64, _ error) {
-	entries, err := os.ReadDir(filepath.Join(ledger, startsFolder))
+func listStarts(folder string) (times []int64, _ error) {
+	entries, err := os.ReadDir(folder)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}

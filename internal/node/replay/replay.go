@@ -92,12 +92,13 @@ func Run(c Config) (span Span, err error) {
 // openCopy copies the checkpoints before the blocks, so that the blocks reach them all.
 func (c Config) openCopy(work string) (*store.Store, error) {
 	files := guardedFS{linked: linked{}}
-	starts, err := listStarts(c.Ledger)
+	folder := startsOf(c.Ledger, len(c.Network.Cuts()))
+	starts, err := listStarts(folder)
 	if err = errors.Join(err, os.RemoveAll(work)); err != nil {
 		return nil, err
 	}
 	for _, at := range starts {
-		if err := files.linked.add(filepath.Join(c.Ledger, startsFolder, fmt.Sprint(at)), work, checkpointParts...); err != nil {
+		if err := files.linked.add(filepath.Join(folder, fmt.Sprint(at)), work, checkpointParts...); err != nil {
 			return nil, err
 		}
 	}

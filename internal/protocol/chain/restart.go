@@ -27,7 +27,7 @@ type Cut struct {
 }
 
 // Common returns the last height that the kept chain is taken to share with any other.
-func (c *Cut) Common() uint64 { return c.Base.Height - 1 - uint64(len(c.Kept)) }
+func (c *Cut) Common() uint64 { return max(c.Base.Height, 1) - 1 - uint64(len(c.Kept)) }
 
 // Keeps reports whether a block of an earlier table stays on the chain.
 func (c *Cut) Keeps(height uint64, block Hash) bool {

@@ -185,7 +185,7 @@ func (e *Epoch) Restart(scheme chain.Scheme, change *Change) (next, started *Epo
 		return nil, nil, fmt.Errorf("its number does not follow %d", max(last.Number, latest.Number))
 	case started != nil && len(r.Dropped) > 0 && r.Dropped[0].Change.Hash() != started.ID:
 		return nil, nil, errors.New("the handovers that it drops don't begin with the change that it completes")
-	case !chain.IsClosing(r.Base.Height) || r.Base.Contents != chain.ContentsHash(nil) || uint64(len(r.Kept)) >= r.Base.Height:
+	case !chain.IsClosing(r.Base.Height) || r.Base.Contents != chain.ContentsHash(nil) || uint64(len(r.Kept)) >= max(r.Base.Height, 1):
 		return nil, nil, errors.New("its base is no closing block, or has fewer ancestors than it keeps")
 	case r.Base.Next > chain.Alone(e.Number) && started == nil, started != nil && r.Base.Next != chain.Jointly(started.Number):
 		return nil, nil, fmt.Errorf("its base names %v, which it does not replace", r.Base.Next)

@@ -207,11 +207,17 @@ func (h *History) VerifyUnsigned(handover *Handover) error {
 	if !slices.Equal(handover.Append(nil), NewRestart(handover.Change.Number, from.ID, restart).Append(nil)) {
 		return errors.New("its header or its seal is not that of its base")
 	}
-	// A handover's own block may be a block of transfers, which a restart drops if it has no child.
-	for _, earlier := range h.Handovers(0, math.MaxInt) {
-		if earlier.Change.Restart == nil && earlier.Header.Height > restart.Base.Height+1 {
+	// A handover's own block may be a block of transfers, which a restart drops if it has no child. Those before an earlier
+	// restart can't be dropped, so they stay even if their blocks don't.
+	for _, earlier := range h.Handovers(from.Restarted, math.MaxInt) {
+		if earlier.Header.Height > restart.Base.Height+1 {
 			return fmt.Errorf("%w: its base is below the handover to epoch %d", ErrOutOfOrder, earlier.Change.Number)
 		}
+	}
+	// The ledger takes these from the new epoch, but changes them only by steps of its own.
+	if atBase, known := h.Epoch(restart.Base.Next.Epoch()); known && atBase.Number < from.Restarted &&
+		(atBase.Version != from.Version || atBase.Parameters != from.Parameters || !slices.Equal(atBase.OperatorMembers(), from.OperatorMembers())) {
+		return fmt.Errorf("%w: its base is from before both an earlier restart and a change of the version, the parameters or the operators: find a later ledger", ErrOutOfOrder)
 	}
 	onward := h.Fork()
 	for _, dropped := range restart.Dropped {

@@ -207,7 +207,9 @@ export class History {
     const { bytes, header, seal } = handover!;
     const terms = handover!.terms!;
     check(equal(header.hash, terms.base.hash) && equal(seal.statement, statement("seal", header)) && isUnsigned(seal), "the restart's header or its seal is not that of its base");
-    check(trial.every(({ cut, height }) => cut || height <= header.height + 1n), "the restart's base is below a handover that it keeps");
+    // Handovers before an earlier restart can't be dropped, so they stay even if their blocks don't.
+    const sinceLastRestart = trial.slice(trial.findLastIndex(({ cut }) => cut) + 1);
+    check(sinceLastRestart.every(({ height }) => height <= header.height + 1n), "the restart's base is below a handover that it keeps");
     const onward = [...trial];
     for (const each of terms.dropped) yield* this.adding(onward, { ...each, bytes, id: each.change.id });
     const { restart, started, table } = yield* applyRestart(this.genesis, trial.at(-1)!.table, onward.at(-1)!.table, earlier?.epoch ?? 0, terms);

@@ -116,7 +116,7 @@ function readHalts(reader: Reader): Halts {
   return { epoch: reader.u32(), height: reader.u64(), iteration: reader.u32(), parentIteration: reader.u32(), vote: since(), signers: reader.sized(), signature: reader.take(48) };
 }
 
-const commonOf = ({ base, kept }: RestartTerms): bigint => base.height - 1n - BigInt(kept.length);
+const commonOf = ({ base, kept }: RestartTerms): bigint => (base.height || 1n) - 1n - BigInt(kept.length);
 
 /** keeps reports whether a block stays on the chain, as far as this restart goes. */
 export function keeps(terms: RestartTerms, { electorate, height, hash }: Header): boolean {
@@ -146,7 +146,7 @@ export function* applyRestart({ chainId, predecessor }: Genesis, from: Table, la
   const last = dropped.length > 0 ? latest : started ?? from;
   check(epoch > last.epoch && epoch <= maxEpoch, `the restart to epoch ${epoch} does not follow epoch ${last.epoch}`);
   check(!started || dropped.length === 0 || equal(dropped[0].change.id, started.id), "the handovers that the restart drops don't begin with the change that it completes");
-  check(base.height % 2n === 0n && equal(base.contents, hash("tidewater/contents", u8(0))) && kept.length < base.height, "the restart's base is no closing block, or has fewer ancestors than it keeps");
+  check(base.height % 2n === 0n && equal(base.contents, hash("tidewater/contents", u8(0))) && kept.length < (base.height || 1n), "the restart's base is no closing block, or has fewer ancestors than it keeps");
   check(started ? base.next === 2 * started.epoch - 1 : base.next <= 2 * from.epoch, "the restart's base names a table that it does not replace");
   const restsOnOperatorsAlone = declaresLoss || halted <= from.totalStake / 3n;
   const isMarkedTraced = lost.some(({ height, block }) => height === common + 1n && block.every((byte) => byte === 0));
