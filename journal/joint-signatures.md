@@ -16,7 +16,7 @@
 
 **Cost.**
 
-- A jointly signed trade takes one more hash and one more key. The memory of refs, and its rows in checkpoints, can be twice as large if all trades are such, and three times if members also flood with voids.
+- A jointly signed trade takes one more hash and one more key. In three alternate runs on a crowded machine without AVX-512, with 3 million such trades, executing one took a median of 2.6, 3.0 and 2.8 µs before, and 4.6, 3.6 and 3.4 µs after. The memory of refs, and its rows in checkpoints, can be twice as large if all trades are such, and three times if members also flood with voids.
 - A member that has voided `T-7` can't sign another firm's `T-7` jointly while the ledger remembers that. `--cosigner-ref` gets past it.
 - Once a member's joint refs have begun to be forgotten, its void of a lower, random or made-up ref is `not permitted`, and reads the whole history. The commands did that always, but the clients never did.
 - A `void` of a ref that is used, and a repeated `cancel` or `release`, take one more block, and leave a `RESERVE` in the history.
