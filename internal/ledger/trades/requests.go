@@ -236,12 +236,3 @@ func (r *Register) Synonyms(request *instruction.Instruction) iter.Seq[instructi
 		}
 	}
 }
-
-// followsUnlinking reports whether a request was signed after its trade's link had failed. A signature to be sent later has no
-// time, but its Checked is a height that its signer had seen.
-func (x *Run) followsUnlinking(p *state.Prepared, t *trade) bool {
-	if p.SignedAt() == instruction.SentLater {
-		return x.rest.Believed(p.Checked) >= t.extra().unlinkedIn
-	}
-	return p.SignedAt() > t.extra().unlinkedAt
-}
