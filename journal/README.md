@@ -1052,7 +1052,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1478](bugs/bug-1478-totals-leave-out-outside-payments.md) | a file's totals left out its outside payments | mended |
 | [1479](bugs/bug-1479-account-name-as-a-formula.md) | two commands wrote another member's account name as a formula | mended |
 | [1480](bugs/bug-1480-repayment-has-no-supply-row.md) | a repayment left the issuer's statement with the bonds outstanding | mended |
-| [1481](bugs/bug-1481-the-forecast-misses-payouts-and-claims.md) | the forecast misses unapproved payouts, and claims on a bond that is being repaid | **open** |
+| [1481](bugs/bug-1481-the-forecast-misses-payouts-and-claims.md) | the forecast misses unapproved payouts, and claims on a bond that is being repaid | mended |
 | [1482](bugs/bug-1482-a-claims-debit-and-an-acceptances-quantity.md) | a claim between two clients has no debit, and an acceptance has only the rest | mended |
 | [1483](bugs/bug-1483-serve-failed-common-clients.md) | `serve` failed common clients | mended |
 | [1484](bugs/bug-1484-lesser-faults-of-the-console.md) | lesser faults of the console | **open** |
@@ -1091,11 +1091,11 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1517](bugs/bug-1517-the-chain-stalls-beside-a-ready-standby.md) | the chain stalls beside a ready standby | **open** |
 | [1518](bugs/bug-1518-a-false-replicated-costs-two-blocks.md) | a censor that says "replicated" costs a row two blocks | **open** |
 | [1519](bugs/bug-1519-a-start-starves-on-a-full-machine.md) | a start starves on a full machine, and a starved node gives up its checkpoint | mended |
-| [1520](bugs/bug-1520-repair-has-no-bound-in-time.md) | repair has no bound in time, and a gap hides all below it | **open** |
+| [1520](bugs/bug-1520-repair-has-no-bound-in-time.md) | repair had no bound in time, and a gap hid all below it | mended |
 | [1521](bugs/bug-1521-a-rolled-back-relay-proposes-twice.md) | a relay that is rolled back in a stall proposes twice, though its peers remember | mended |
 | [1522](bugs/bug-1522-one-parallel-iteration-is-late.md) | with no sequential iteration and one parallel one, transfers are late | mended |
 | [1523](bugs/bug-1523-an-install-waits-for-ever-on-a-standby.md) | the manual's install waits for ever on a standby | **open** |
-| [1524](bugs/bug-1524-an-observer-grows-through-a-stall.md) | an observer grows through a stall, with each repeat | **open** |
+| [1524](bugs/bug-1524-an-observer-grows-through-a-stall.md) | an observer grew through a stall, with each repeat | **open** |
 | [1525](bugs/bug-1525-slow-disks-are-called-wrong-clocks.md) | slow disks are reported as wrong clocks | mended |
 | [1526](bugs/bug-1526-a-used-quota-is-missed.md) | a used-up quota of cores is missed where `cpuacct` is mounted apart | mended |
 | [1527](bugs/bug-1527-the-audit-misses-a-relays-votes.md) | the audit misses the votes of a relay whose ledger node is behind | mended |
@@ -1122,7 +1122,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1557](bugs/bug-1557-a-chain-without-a-block-cannot-be-restarted.md) | a migrated chain that stalls before its first block can't be restarted | **open** |
 | [1558](bugs/bug-1558-a-restart-from-a-ledger-that-offers-no-checkpoint.md) | a restart from a sound backup stalled, since that ledger offered no checkpoint | **open** |
 | [1559](bugs/bug-1559-genesis-gave-a-supervisor-an-account.md) | `genesis` founded a network that no relay could start, if a supervisor had an account | mended |
-| [1560](bugs/bug-1560-a-quiet-members-export-needs-an-archive.md) | a quiet member's `export --since` needs an archive | **open** |
+| [1560](bugs/bug-1560-a-quiet-members-export-needs-an-archive.md) | a quiet member's `export --since` needed an archive | mended |
 | [1561](bugs/bug-1561-a-linked-trade-within-one-position-needs-no-cover.md) | a linked trade whose leg stays within one position settles with no cover | mended |
 | [1562](bugs/bug-1562-a-standbys-final-height-falls.md) | a standby's `tidewater_final_height` falls on an old or empty disk | **open** |
 | [1563](bugs/bug-1563-restart-lost-vouches-below-an-untraced-list.md) | after an untraced restart, `restart lost` said that an undone transfer stands | mended |
@@ -1183,6 +1183,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1795](bugs/bug-1795-a-repaired-validator-stayed-shed.md) | a repaired validator stayed shed, and the chain then stalled for good with 70% | mended |
 | [1796](bugs/bug-1796-a-flood-in-a-stall-makes-huge-blocks.md) | one member's backlog from a stall makes huge blocks | **open** |
 | [1797](bugs/bug-1797-many-relays-find-a-hung-proxy-late.md) | many relays find a hung proxy late | **open** |
+| [1810](bugs/bug-1810-a-gap-became-not-found.md) | a node with a gap said `not_found` for an authorisation | mended |
 | [1820](bugs/bug-1820-hold-refused-its-own-member-as-the-targets-sender.md) | `hold` refused one's own number as `--target-sender` | mended |
 | [1821](bugs/bug-1821-a-renewal-gave-a-cancel-and-a-void-one-ref.md) | a renewal gave a `CANCEL` and a `VOID` the same ref | mended |
 | [1840](bugs/bug-1840-a-stranger-measured-a-waiting-redemption.md) | a stranger could measure a change of supply that awaited its turn | mended |

@@ -57,14 +57,13 @@ func TestATakeOverListHasEveryPositionInLinesThatSubmitTakes(t *testing.T) {
 }
 
 func TestTheForecastHasAWithdrawalThatAwaitsApprovalAsPending(t *testing.T) {
-	if openbug.Fails(t, 1481, "No cash is due to move") {
-		return
-	}
 	_, expect := openDesk(t)
 	expect("fund --key 2.key --ref F --to 2/0 --currency USD --amount 900", "outcome settled", "")
 	expect("user add --ref U --key 2.key --name anna --role instruct --public-key "+expect("keygen user --plain --member 2 --out anna.key", "", ""), "settled", "")
 	expect("withdraw --key anna.key --ref W --from 2/0 --currency USD --amount 500 --no-wait", "awaiting approval", "")
 	expect("forecast --key 2.key", "500.00", "")
+	expect("fund --key anna.key --ref F-2 --to 2/0 --currency USD --amount 77 --no-wait", "awaiting approval", "")
+	expect("forecast --key 2.key", "77.00", "")
 }
 
 func TestAQuietMembersExportNeedsNoArchive(t *testing.T) {

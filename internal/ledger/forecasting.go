@@ -51,7 +51,7 @@ func (l *Ledger) Forecast(listing Listing, days int, failure func() error) (Fore
 	for i, p := range reader.announced {
 		all[i] = &p.Payout
 	}
-	member := forecast.Member{ID: listing.Member, CashAccount: reader.cashAccount, Name: func(c state.CashAccount) string { return c.Name(&reader.names) }}
+	member := forecast.Member{ID: listing.Member, CashAccount: reader.cashAccount, Supply: reader.supply, Name: func(c state.CashAccount) string { return c.Name(&reader.names) }}
 	f := forecast.New(member, calendar, at.Clock, all, scope)
 	reader.feed(f)
 
@@ -96,6 +96,14 @@ func (r *forecastReader) cashAccount(id string) string {
 		return shared.Name(&r.names)
 	}
 	return id
+}
+
+// supply tells only a bond's issuer.
+func (r *forecastReader) supply(isin string) uint64 {
+	if bond := r.at.Assets.Index(state.AssetCode(isin)); bond != state.UnknownAsset && r.at.Assets.Owners[bond] == r.id {
+		return r.at.Supplies[bond].Low
+	}
+	return 0
 }
 
 func (r *forecastReader) feed(f *forecast.Forecast) {

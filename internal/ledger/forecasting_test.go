@@ -86,8 +86,8 @@ func (m *richMarket) draw(now int64) []instruction.Instruction {
 	trade := in{Kind: instruction.DVP, From: m.account(), To: m.account(), ISIN: ledgertest.Bonds[m.IntN(2)], Quantity: 100 + m.Uint64N(900), Currency: "USD", Amount: 10 + m.Uint64N(1e5),
 		Schedule: instruction.Schedule{Due: m.later(now) * int64(min(m.IntN(5), 1)), Wait: true, Hold: m.IntN(10) == 0, NoClaims: m.IntN(4) == 0}}
 	payout := in{Kind: instruction.Coupon, From: instruction.Account{Member: 1, ID: payingAccount}, ISIN: trade.ISIN, Quantity: 7, Currency: "USD", Amount: 1 + m.Uint64N(9)}
-	lastRecord := m.calendar.Start(107) // A trade that a repayment has frozen fails, so no coupon is recorded after that.
-	payout.Record = min(m.calendar.Start(m.calendar.DateAt(m.later(now))), lastRecord)
+	lastRecord := m.calendar.Start(107)
+	payout.Record = m.calendar.Start(m.calendar.DateAt(m.later(now)))
 	payout.Schedule.Due = m.later(payout.Record) * int64(m.IntN(2))
 	if m.IntN(3) == 0 {
 		trade.Schedule.Repo = instruction.Repo{Due: m.later(max(now, trade.Schedule.Due)), Amount: trade.Amount + 77}
@@ -218,5 +218,24 @@ func TestAShortfallIsExactHoweverLargeAndCountsNoAllegement(t *testing.T) {
 	}
 	if days, _ := m.forecast(t, 2, 10); len(days) != 1 || fmt.Sprint(days[0].Closing, days[0].PendingOut) != "27000001000000000000 55" {
 		t.Errorf("the payee has %v", days)
+	}
+}
+
+// Bug 1481.
+func TestASaleThatARepaymentFreezesIsForecastToPassItsCouponOn(t *testing.T) {
+	m := newRichMarket(0)
+	seller, start := instruction.Account{Member: 0, ID: "A"}, m.calendar.Start
+	coupon := instruction.Instruction{Kind: instruction.Coupon, From: instruction.Account{Member: 1, ID: payingAccount}, ISIN: ledgertest.Bonds[0], Quantity: 1, Currency: "USD", Amount: 1, Record: start(105)}
+	repayment := coupon
+	repayment.Kind, repayment.Record, repayment.Schedule.Due = instruction.Repay, start(104), start(106)
+	m.block(start(102), instruction.Instruction{Kind: instruction.FOP, From: seller, To: instruction.Account{Member: 2, ID: "A"}, ISIN: coupon.ISIN, Quantity: 500,
+		Schedule: instruction.Schedule{Due: start(104), Wait: true}}, coupon, repayment)
+	days, _ := m.forecast(t, 0, 1000)
+	days = slices.DeleteFunc(days, func(day forecast.Day) bool { return day.Account != seller.ID })
+	for m.now < start(110) {
+		m.block(m.now + richDay/4)
+	}
+	if want, got := days[len(days)-1].Closing, m.cash(0)[seller.ID]; want.Cmp(got) != 0 || got.Int64() != 1e12+2e6-500 {
+		t.Errorf("the seller was to have %v, and has %v", want, got)
 	}
 }

@@ -37,6 +37,8 @@ type Member struct {
 	// CashAccount returns the account in which one pays and is paid now. Name returns the one that a trade has fixed.
 	CashAccount func(account string) string
 	Name        func(state.CashAccount) string
+	// Supply returns how much there is of a bond that the member would pay for.
+	Supply func(isin string) uint64
 }
 
 // A Forecast gathers one page of a member's days.
@@ -109,6 +111,9 @@ func (f *Forecast) AddTrade(open *state.OpenTrade) {
 		f.book.addSweep(t.From.ID, t.Currency, t.Amount)
 	}
 	if t.ours = [2]bool{t.From.Member == f.member.ID, t.To.Member == f.member.ID}; !t.Kind.IsTrade() && t.Kind != instruction.AskWithdrawal && t.Kind != instruction.TakeOver {
+		if open.Step == instruction.AwaitingApproval {
+			f.addUnapproved(&t)
+		}
 		return
 	}
 	if t.Kind.OneSided() {
@@ -144,6 +149,20 @@ func (f *Forecast) AddTrade(open *state.OpenTrade) {
 	}
 }
 
+// addUnapproved takes what is no trade, and would move cash into or out of one account.
+func (f *Forecast) addUnapproved(t *trade) {
+	switch {
+	case t.Kind == instruction.Fund && t.ours[to]:
+		f.book.add(t.To.ID, t.Currency, f.now, pendingIn, t.Amount)
+	case t.Kind == instruction.Withdraw && t.ours[from]:
+		f.book.add(t.From.ID, t.Currency, f.now, pendingOut, t.Amount)
+	case t.Kind.IsPayout() && t.ours[from]:
+		if total, fits := t.Entitlement(f.member.Supply(t.ISIN)); fits {
+			f.book.add(t.From.ID, t.Currency, max(state.OnBusinessDay(max(t.Schedule.Due, t.Record), f.calendar), f.now), pendingOut, total)
+		}
+	}
+}
+
 // dueOfClaim returns when the coupon is paid that a claim passes on.
 func (f *Forecast) dueOfClaim(claim *instruction.Instruction) int64 {
 	target := instruction.Instruction{Kind: instruction.Void, By: *claim.TargetSender, Ref: claim.Target}
@@ -158,10 +177,14 @@ func (f *Forecast) dueOfClaim(claim *instruction.Instruction) int64 {
 // addOpening takes a trade in a bond, or a repo's first leg, and reports whether that can settle.
 func (f *Forecast) addOpening(t *trade, at int64) bool {
 	left := t.Quantity - t.Progress.Total.Quantity
-	if t.Schedule.Repo.Due == 0 && len(f.byBond[t.ISIN]) > 0 {
-		f.addClaims(t, from, left, max(f.calendar.Start(t.FirstDue), f.now), min(at, t.Lapse))
+	repayment, endsAt := f.repaymentBy(t.ISIN, at), at
+	if repayment != nil { // It is frozen, and owes its bonds until they are repaid.
+		endsAt = repayment.Due
 	}
-	if at > t.Lapse || f.repaymentBy(t.ISIN, at) != nil {
+	if t.Schedule.Repo.Due == 0 && len(f.byBond[t.ISIN]) > 0 {
+		f.addClaims(t, from, left, max(f.calendar.Start(t.FirstDue), f.now), min(endsAt, t.Lapse))
+	}
+	if at > t.Lapse || repayment != nil {
 		return false
 	}
 	f.pay(t, to, t.Currency, t.Amount-t.Progress.Total.Amount, at, false)
