@@ -228,7 +228,7 @@ func TestASaleThatARepaymentFreezesIsForecastToPassItsCouponOn(t *testing.T) {
 	coupon := instruction.Instruction{Kind: instruction.Coupon, From: instruction.Account{Member: 1, ID: payingAccount}, ISIN: ledgertest.Bonds[0], Quantity: 1, Currency: "USD", Amount: 1, Record: start(105)}
 	repayment := coupon
 	repayment.Kind, repayment.Record, repayment.Schedule.Due = instruction.Repay, start(104), start(106)
-	m.block(start(102), instruction.Instruction{Kind: instruction.FOP, From: seller, To: instruction.Account{Member: 2, ID: "A"}, ISIN: coupon.ISIN, Quantity: 500,
+	m.block(start(102), instruction.Instruction{Kind: instruction.DVP, From: seller, To: instruction.Account{Member: 2, ID: "A"}, ISIN: coupon.ISIN, Quantity: 500, Currency: "USD", Amount: 9,
 		Schedule: instruction.Schedule{Due: start(104), Wait: true}}, coupon, repayment)
 	days, _ := m.forecast(t, 0, 1000)
 	days = slices.DeleteFunc(days, func(day forecast.Day) bool { return day.Account != seller.ID })
