@@ -67,3 +67,8 @@ func (c Calendar) zone() Zone {
 	}
 	return c.hours.Zone
 }
+
+// EndsBefore reports whether the day changes before a SetCutOffs without a zone of its own would have both cut-offs.
+func (s *Settlement) EndsBefore(in *instruction.Instruction) bool {
+	return in.CutOffZone == "" && s.DayChange != 0 && max(in.CutOffs.DvP, in.CutOffs.FoP) >= s.DayChange
+}

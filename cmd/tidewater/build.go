@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/internal/desk/governance"
 	"github.com/tidewater-clearing/tidewater/internal/node/config"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
@@ -52,17 +54,6 @@ func buildsCommand(help cobra.Command, read func(request *governance.Builds, arg
 				return fmt.Errorf("--keep: %w", err)
 			}
 		}
-		if p.draft != "" && command.Flags().Changed("after") && request.Terms.IsUrgent {
-			history, err := p.loadHistory()
-			if err != nil {
-				return err
-			}
-			terms, err := request.TermsAfter(history.Latest())
-			if err != nil {
-				return err
-			}
-			return p.draftOffline(command, terms)
-		}
 		founders, _ := config.ReadAddresses(p.addressesPath()) // Without it, only the addresses that the chain has are known.
 		request.Address = func(table *epoch.Epoch, validator stake.Index) string {
 			if int(validator) < len(founders) {
@@ -71,12 +62,32 @@ func buildsCommand(help cobra.Command, read func(request *governance.Builds, arg
 			return table.Validators[validator].Addresses.API
 		}
 		request.Warn = func(doubt string) { command.PrintErrln("warning:", doubt) }
+		if p.draft != "" && command.Flags().Changed("after") && request.Terms.IsUrgent {
+			return p.draftBuildsInStall(command, &request)
+		}
 		return p.propose(command, &request)
 	}
 	p.addFlags(&help)
-	help.Flags().BoolVar(&request.Terms.IsUrgent, "urgent", false, "skip the checks, and tell those who sign so; with --after, a draft then needs no network")
+	help.Flags().BoolVar(&request.Terms.IsUrgent, "urgent", false, "skip the checks, and tell those who sign so; with --after, a draft then needs no chain that moves")
 	help.Flags().StringArrayVar(&request.Keep, "keep", nil, "if no builds are listed yet, a `BUILD` that relays run and that must stay approved, for when they can't be asked; repeatable")
 	return &help
+}
+
+// draftBuildsInStall asks the relays only for a first list that has no --keep.
+func (p *proposal) draftBuildsInStall(command *cobra.Command, request *governance.Builds) error {
+	history, err := p.loadHistory()
+	if err != nil {
+		return err
+	}
+	if !history.Latest().Builds.AreListed() && len(request.Keep) == 0 {
+		_ = p.run(command, func(ctx context.Context, c *client.Client) error { request.Survey(ctx, c); return nil }) // TermsAfter fails without it.
+	}
+	terms, err := request.TermsAfter(history.Latest())
+	if err != nil {
+		return err
+	}
+	request.WarnOfSilent(terms.Approve)
+	return p.draftOffline(command, terms)
 }
 
 func newCanariesCommand() *cobra.Command {

@@ -50,6 +50,9 @@ func putInZone(in *instruction.Instruction, zone genesis.Zone, file *genesis.Fil
 	case zone.Name == "" && file.Settlement.DayLength == 0:
 		return errors.New("--zone: say whose clocks the cut-offs go by, such as Europe/Brussels, or UTC, which has no summer time")
 	case slices.Equal(zone.Offsets, founded.Offsets), zone.Name == "UTC" && founded.Name == "":
+		if file.Settlement.EndsBefore(in) {
+			return fmt.Errorf("each cut-off must be before %v, when the network's day changes", file.Settlement.DayChange)
+		}
 		return nil
 	}
 	in.CutOffZone = zone.String()

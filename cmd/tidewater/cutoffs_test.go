@@ -7,6 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
 
@@ -34,5 +37,24 @@ func TestACosignerIsToldOfAZoneWhoseNameIsMisleading(t *testing.T) {
 func TestTheProgramCarriesItsOwnTablesOfZones(t *testing.T) {
 	if imported := string(must.Get(exec.Command("go", "list", "-deps", "github.com/tidewater-clearing/tidewater/cmd/tidewater").Output())); !strings.Contains(imported, "time/tzdata") {
 		t.Error("it needs the machine's")
+	}
+}
+
+func TestACutOffIsWithinItsDateInTheNetworksOwnZoneToo(t *testing.T) {
+	chain, expect := openDesk(t, func(file *genesis.File) { file.Settlement.DayChange = 12 * 60 })
+	const set = "set-cutoffs --key 0.key --key 1.key --ref C --date 2999-01-03 --zone UTC --dvp-cutoff 10:00 --fop-cutoff "
+	expect(set+"13:00", "", "must be before 12:00")
+	expect(set+"11:59", "outcome settled", "")
+	in := &instruction.Instruction{Kind: instruction.SetCutOffs, Ref: "D", Expiry: 1 << 50}
+	in.Date, in.CutOffs.DvP, in.CutOffs.FoP = 100_000, 10*60, 13*60
+	must.Do(in.Sign(chain.ID, ledgertest.Signer(0, 0)))
+	must.Do(in.Sign(chain.ID, ledgertest.Signer(1, 0)))
+	chain.Offer(in.Encode())
+	waitFor(t, func() bool {
+		said, _ := runLine(t.Context(), "status D --key 0.key")
+		return strings.Contains(said, "SET_CUTOFFS")
+	}, func() string { return "it has no outcome" })
+	if said, _ := runLine(t.Context(), "status D --key 0.key"); !strings.Contains(said, "not permitted") {
+		t.Errorf("sent by another program: %s", said)
 	}
 }

@@ -41,7 +41,7 @@ One stream has every status and movement, and goes on from a cursor. /v1/openapi
 Whoever has the credential can do all that the keys can. The service may be killed at any moment: send the
 same request again, and nothing settles twice. It stores only its refusals, beside handovers.json, so that a restart of the
 network can't undo them.`,
-		Example: "  tidewater serve --key desk.key --credential serve.secret",
+		Example: "  tidewater serve --key desk.key --credential serve.secret --listen ./serve.sock",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			if s.signers, err = readSigners(keys); err != nil {
@@ -73,7 +73,7 @@ network can't undo them.`,
 	flags := command.Flags()
 	flags.StringArrayVar(&keys, "key", nil, "your key `FILE`; repeat it for each other member that signs. Reads are the first's")
 	flags.StringVar(&credential, "credential", "", "`FILE` with the secret that callers must show; it is made if it is absent")
-	flags.StringVar(&listen, "listen", "127.0.0.1:7410", "serve at this `HOST:PORT`; any but this machine's own needs TLS")
+	flags.StringVar(&listen, "listen", "127.0.0.1:7410", "serve at this `HOST:PORT`, or at a Unix socket such as ./serve.sock, which no other user can take; any host but this machine needs TLS")
 	flags.StringVar(&certificate, "tls-cert", "", "serve HTTPS with the certificate in this PEM `FILE`")
 	flags.StringVar(&tlsKey, "tls-key", "", "that certificate's key `FILE`")
 	flags.DurationVar(&s.life, "expires-in", client.DefaultLife, "instructions that reach no block by then are expired, and those without dates or waiting lapse then")

@@ -289,3 +289,23 @@ func TestACallerGivesItsCredentialOnlyToTheService(t *testing.T) {
 	defer other.Close()
 	exec.CommandContext(ctx, "python3", program, c.url, "secret", "day.jsonl", "books.db").Run()
 }
+
+func TestTheServiceTakesASocketThatNoOtherUserCould(t *testing.T) {
+	if exec.Command("python3", "-c", "import sqlite3").Run() != nil {
+		t.Skip("there is no Python with SQLite")
+	}
+	program := must.Get(filepath.Abs("../../examples/python/back_office.py"))
+	_, expect := openDesk(t)
+	clitest.WriteText(t, ".", "day.jsonl", jsonTransfer("T-1", `,"quantity":1`))
+	killed := startService(t, ".", "--key 1.key --listen ./serve.sock")
+	killed.process.Process.Kill()
+	killed.process.Wait()
+	startService(t, ".", "--key 1.key --listen ./serve.sock")
+	expect("serve --key 1.key --credential secret --listen ./serve.sock", "", "in use")
+	if output, err := exec.CommandContext(t.Context(), "python3", program, "./serve.sock", "secret", "day.jsonl", "books.db").CombinedOutput(); err != nil || !strings.Contains(string(output), "('settled', 1)") {
+		t.Errorf("%v: %s", err, output)
+	}
+	must.Succeed(t, os.Mkdir("open", 0o700))
+	must.Succeed(t, os.Chmod("open", 0o777))
+	expect("serve --key 1.key --credential secret --listen open/serve.sock", "", "could take the service's place")
+}

@@ -1,32 +1,46 @@
 """Send a file of instructions through `tidewater serve`, and book each step, ending and movement once.
 
-    python3 back_office.py http://127.0.0.1:7410 serve.secret instructions.jsonl books.db
+    python3 back_office.py ./serve.sock serve.secret instructions.jsonl books.db
 
-Kill it or the service at any moment, and run it again.
+A URL will do in place of the socket. Kill it or the service at any moment, and run it again.
 """
 
 import json
+import socket
 import sqlite3
 import sys
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from http.client import HTTPException, HTTPResponse
+from http.client import HTTPConnection, HTTPException, HTTPResponse
 from pathlib import Path
 from urllib.error import HTTPError
-from urllib.request import ProxyHandler, Request, build_opener
+from urllib.request import HTTPHandler, ProxyHandler, Request, build_opener
 
-url, secret, source, database = sys.argv[1:]
+address, secret, source, database = sys.argv[1:]
+url = address if "://" in address else "http://localhost"
 headers = {"Authorization": "Bearer " + Path(secret).read_text().strip()}
 books = sqlite3.connect(database)
 books.executescript("""create table if not exists events (cursor, sender, ref, outcome);
     create table if not exists movements (id, account, asset, quantity integer);""")
 
 
+class SocketConnection(HTTPConnection):
+    def connect(self) -> None:
+        self.sock = socket.socket(socket.AF_UNIX)
+        self.sock.settimeout(120)
+        self.sock.connect(address)
+
+
+class Handler(HTTPHandler):
+    def http_open(self, req: Request) -> HTTPResponse:
+        return self.do_open(HTTPConnection if url == address else SocketConnection, req)
+
+
 def call(path: Callable[[], str], body: bytes | None, read: Callable[[HTTPResponse], bool]) -> None:
     while True:  # To repeat a call is always safe.
         try:
-            with build_opener(ProxyHandler({})).open(Request(url + path(), body, headers), timeout=120) as response:
+            with build_opener(ProxyHandler({}), Handler).open(Request(url + path(), body, headers), timeout=120) as response:
                 if read(response):
                     return
         except (OSError, HTTPException, json.JSONDecodeError) as error:

@@ -8,8 +8,10 @@
 package devnet
 
 import (
+	"cmp"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -188,7 +190,13 @@ func (c *Cluster) Start() error {
 	return c.Each(func(v *Validator) error {
 		v.threads = threadsFor(isRelay(v), len(c.Validators), relays)
 		// All run this program, even if another ran the devnet before, so there is no second opinion to keep.
-		if err := os.RemoveAll(filepath.Join(v.home, config.Default().Paths.Data, builds.FirstFile)); err != nil {
+		data := filepath.Join(v.home, config.Default().Paths.Data)
+		copies, _ := fs.Glob(os.DirFS(v.home), config.Default().Paths.Data+"."+builds.FirstFile+"-*") // The pattern is sound.
+		err := os.RemoveAll(filepath.Join(data, builds.FirstFile))
+		for _, name := range copies {
+			err = cmp.Or(err, os.Remove(filepath.Join(v.home, name)))
+		}
+		if err != nil {
 			return err
 		}
 		return v.start()

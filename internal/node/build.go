@@ -46,7 +46,9 @@ func (o *Options) buildName() (string, error) {
 	return release.Build()
 }
 
-func (f *front) buildFiles() builds.Files { return builds.Files{FS: f.FS, Home: &f.Home} }
+func (f *front) buildFiles() builds.Files {
+	return builds.Files{FS: f.FS, Home: &f.Home, Chain: f.network.ID}
+}
 
 // noteFirstBuild does that in the background, once the node has come under protocol version 4. The loop may call it.
 func (f *front) noteFirstBuild(latest *epoch.Epoch) {

@@ -17,14 +17,25 @@ import (
 
 func TestALostNoteOfTheFirstBuildApprovesNoOther(t *testing.T) {
 	testkit.Slow(t)
+	loseNotesAndInstall(t, "/"+builds.FirstFile)
+}
+
+func TestALostMachineApprovesNoOtherBuild(t *testing.T) {
+	testkit.Slow(t)
 	if openbug.Fails(t, 1509, "CLEARANCE_UNLISTED") {
 		return
 	}
+	loseNotesAndInstall(t, "/"+builds.FirstFile, "."+builds.FirstFile+"-*")
+}
+
+func loseNotesAndInstall(t *testing.T, notes ...string) {
 	n := startNetwork(t, 1)
 	v := n.validators[0]
 	n.transfer("with the first build")
 	v.install(newBuild, func(v *validator) {
-		n.check(os.Remove(filepath.Join(v.home.Paths.Data, builds.FirstFile)))
+		for _, note := range notes {
+			n.check(os.Remove(must.Get(filepath.Glob(v.home.Paths.Data + note))[0]))
+		}
 		v.start()
 	})
 	status := v.await("a clearance", func(status *v1.GetNetworkResponse) bool { return status.Builds.GetOwn() == newBuild })

@@ -6,10 +6,10 @@
 
 **Cause.** Only the online command adds the relays' first builds, and `Epoch.Clears` ends what they count for at the first list.
 
-**Fix.** One function makes the terms, online and offline. It refuses a first list if no relay has said what it runs, unless `--keep` names the builds to keep. A first list's draft says that it bars the rest.
+**Fix.** One function makes the terms, online and offline, and relays are asked for a first list even in a stall. It refuses a first list if no relay has said what it runs, unless `--keep` names the builds to keep. A first list's draft says that it bars the rest.
 
 A rule that let first builds count until a list names canaries was not built. It would not have helped in protocol version 4, and `build withdraw` could not have barred a first build.
 
-**Cost.** The offline draft of a first list needs one more flag.
+**Cost.** The draft of a first list needs one more flag if no relay answers.
 
 **Test.** `TestAnUrgentFixThatIsDraftedOfflineBarsNoFirstBuild`.

@@ -1,6 +1,6 @@
 # Bug 1510: `serve`'s callers give its credential to whoever has its port
 
-**Open.**
+**Open.** A caller that follows the manual is safe now. One that uses the default port is not.
 
 **Found by** a model-run review of the known issues, by reading. The test reproduces it.
 
@@ -8,6 +8,8 @@
 
 **Cause.** By default the service speaks plain HTTP on a port that any user of the machine can take, so a caller can't tell who answers.
 
-**No fix was tried,** for lack of time. A Unix socket by default would mend it, and would break callers' addresses. `--tls-cert` avoids it today.
+**Fix.** `--listen` takes a Unix socket, and refuses a directory that every user can write in. The manual and the example use one.
 
-**Test.** `TestACallerGivesItsCredentialOnlyToTheService` is expected to fail.
+**What is left.** The default is still the port, since release 0.3's callers have that address. No change at the service can keep such a caller from sending its credential. A new credential at each start would make a stolen one useless, but would refuse every caller that reads the file once, as the example does.
+
+**Test.** `TestTheServiceTakesASocketThatNoOtherUserCould`. `TestACallerGivesItsCredentialOnlyToTheService` is expected to fail.

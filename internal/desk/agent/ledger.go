@@ -21,6 +21,7 @@ type Ledger interface {
 	NewRef(context.Context) (string, error)
 	Status(ctx context.Context, _ instruction.Signer, ref string) (client.Status, error)
 	CashAccount(ctx context.Context, _ instruction.Signer, account string) (string, error)
+	Users(context.Context, instruction.Signer) (client.Users, error)
 	// Settle returns an instruction's ending.
 	Settle(context.Context, *instruction.Instruction, instruction.Signer) (*receipt.Receipt, error)
 	// DateAt returns the business date at a block's time.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"strings"
 	"sync"
 	"time"
 
@@ -83,8 +84,25 @@ func (n *Network) Prepare(ctx context.Context, p Payment) error {
 	if _, err := n.Ledger.CashAccount(ctx, *payer.Signer, p.Route.From.ID); err != nil {
 		return fmt.Errorf("the key for %v: %w", p.Route.From, err)
 	}
+	if err := n.checkMayPay(ctx, *payer.Signer); err != nil {
+		return fmt.Errorf("the key for %v: %w", p.Route.From, err)
+	}
 	payer.tested = time.Now()
 	return nil
+}
+
+// checkMayPay fails for a user whose payment would get no outcome, and so leave a lock being paid.
+func (n *Network) checkMayPay(ctx context.Context, signer instruction.Signer) error {
+	if signer.KeyVersion < instruction.FirstUser {
+		return nil
+	}
+	listed, err := n.Ledger.Users(ctx, signer)
+	for _, user := range listed.Users {
+		if user.Key == signer.Public() && (user.Role < instruction.Instructor || !strings.HasPrefix(refPrefix, user.Prefix)) {
+			return fmt.Errorf("the user %q may not pay under refs that begin with %s", user.Name, refPrefix)
+		}
+	}
+	return err
 }
 
 func refOf(p Payment) string { return refPrefix + string(p.key()) }

@@ -61,14 +61,21 @@ func (b *Builds) read(ctx context.Context, c *client.Client) (*State, error) {
 	if err != nil {
 		return nil, err
 	}
+	b.Survey(ctx, c)
+	return now, nil
+}
+
+// Survey asks each relay which build it runs. They answer that in a stall too.
+func (b *Builds) Survey(ctx context.Context, c *client.Client) {
+	history := c.Verifier().History()
 	ctx, stop := context.WithTimeout(ctx, surveyPatience)
 	defer stop()
 	var asking sync.WaitGroup
-	relays := now.history.Current().Relays()
+	relays := history.Current().Relays()
 	answers := make([]*v1.GetNetworkResponse, len(relays))
 	for i, relay := range relays {
 		asking.Go(func() {
-			connection := c.Connect(client.Node{Address: b.Address(now.history.Latest(), relay), Name: now.history.Latest().Validators[relay].Name})
+			connection := c.Connect(client.Node{Address: b.Address(history.Latest(), relay), Name: history.Latest().Validators[relay].Name})
 			defer connection.Close()
 			answers[i], _ = connection.Status(ctx) // One that doesn't answer is left out.
 		})
@@ -82,7 +89,6 @@ func (b *Builds) read(ctx context.Context, c *client.Client) (*State, error) {
 			b.silent = append(b.silent, relays[i])
 		}
 	}
-	return now, nil
 }
 
 func (b *Builds) isMetBy(made epoch.Terms) bool {
@@ -114,11 +120,7 @@ func (b *Builds) termsIn(now *State) (epoch.Terms, error) {
 	} else if fitting := next.Canaries(); terms.TrialSeconds > 0 && len(fitting) < len(terms.Canaries) {
 		return nil, fmt.Errorf("canaries must hold under %d%% of stake, and of these only %v would fit", epoch.CanaryPercent, fitting)
 	}
-	if len(b.silent) > 0 {
-		slices.Sort(b.silent)
-		b.Warn(fmt.Sprintf("the relays %v have not said what they run. Unless they are canaries, they will vouch for blocks only with %s",
-			b.silent, strings.Join(next.Builds.Approved, " or ")))
-	}
+	b.WarnOfSilent(next.Builds.Approved)
 	if terms.IsUrgent {
 		return terms, nil
 	}
@@ -127,6 +129,14 @@ func (b *Builds) termsIn(now *State) (epoch.Terms, error) {
 		err = cmp.Or(err, b.checkTrial(name, now), b.checkReplay(name, now.Epoch))
 	}
 	return terms, err
+}
+
+// WarnOfSilent names the relays that the survey has missed. approved are the builds that will be.
+func (b *Builds) WarnOfSilent(approved []string) {
+	if slices.Sort(b.silent); len(b.silent) > 0 {
+		b.Warn(fmt.Sprintf("the relays %v have not said what they run. Unless they are canaries, they will vouch for blocks only with %s",
+			b.silent, strings.Join(approved, " or ")))
+	}
 }
 
 // TermsAfter returns what is asked for, as an amendment of an epoch. The first list ends what relays' first builds count for, so it

@@ -9,9 +9,11 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"path/filepath"
 	"regexp"
 	"runtime"
 	"strings"
+	"syscall"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
 	"github.com/tidewater-clearing/tidewater/internal/storage/durable"
@@ -38,8 +40,14 @@ func Credential(path string) (string, error) {
 	return secret, err
 }
 
-// Listen refuses an address that other machines can reach, unless there are a certificate and a key for TLS.
+// Listen takes an address with a slash for a Unix socket. It refuses an address that other machines can reach, unless there are a certificate and a key for TLS.
 func Listen(address, certificateFile, keyFile string, log *slog.Logger) (net.Listener, error) {
+	if strings.Contains(address, "/") {
+		if certificateFile != "" {
+			return nil, errors.New("a socket's file needs no --tls-cert")
+		}
+		return listenAtFile(address)
+	}
 	if certificateFile != "" {
 		certificate, err := access.OpenCertificate(certificateFile, keyFile, log)
 		if err != nil {
@@ -54,4 +62,21 @@ func Listen(address, certificateFile, keyFile string, log *slog.Logger) (net.Lis
 		return nil, fmt.Errorf("other machines could reach %s, so give --tls-cert and --tls-key", address)
 	}
 	return net.Listen("tcp", resolved.String())
+}
+
+// listenAtFile refuses a directory in which another user could put a socket while the service is down, and so be given the credential.
+func listenAtFile(path string) (net.Listener, error) {
+	if directory, err := os.Stat(filepath.Dir(path)); err != nil {
+		return nil, err
+	} else if runtime.GOOS != "windows" && directory.Mode().Perm()&0o002 != 0 {
+		return nil, fmt.Errorf("every user of this machine can write in %s, and so could take the service's place", filepath.Dir(path))
+	}
+	if left, err := os.Lstat(path); err == nil && left.Mode().Type() == fs.ModeSocket {
+		if running, err := net.Dial("unix", path); err == nil {
+			running.Close()
+		} else if errors.Is(err, syscall.ECONNREFUSED) { // A service that was killed has left it.
+			_ = os.Remove(path) // If that fails, so does what follows.
+		}
+	}
+	return net.Listen("unix", path)
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/rule"
 )
 
 // This file is docs/specification/business-day.md. The calendar itself is package genesis's.
@@ -29,7 +30,7 @@ func (n *Ledger) setCutOffs(in instruction.Instruction) instruction.Outcome {
 	switch _, known := n.cutOffs[in.Date]; {
 	case in.Date <= n.file.Calendar().DateAt(n.now):
 		return instruction.DayHasBegun
-	case err != nil:
+	case err != nil, n.file.Settlement.EndsBefore(&in) && rule.CutOffsPrecedeTheDayChange.HoldsIn(n.protocol):
 		return instruction.NotPermitted
 	case !known && len(n.cutOffs) == 4096:
 		return instruction.LimitReached

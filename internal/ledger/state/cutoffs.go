@@ -7,6 +7,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/codec"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/rule"
 )
 
 // Like an added holiday, a change of the cut-offs counts for nothing until its date has begun.
@@ -27,7 +28,7 @@ func (u *Update) SetCutOffs(in *instruction.Instruction) instruction.Outcome {
 	switch {
 	case change.Date <= u.Calendar.DateAt(u.Time):
 		return instruction.DayHasBegun
-	case err != nil:
+	case err != nil, u.Settlement.EndsBefore(in) && rule.CutOffsPrecedeTheDayChange.HoldsIn(u.Protocol):
 		return instruction.NotPermitted
 	case offsets > maxOffsets:
 		return instruction.LimitReached

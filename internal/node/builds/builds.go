@@ -25,32 +25,45 @@ const approvalFile = "approval"
 type Files struct {
 	FS   disk.FS
 	Home *config.Home
+	// Chain keeps a home that is used for another chain from inheriting the first build.
+	Chain epoch.Hash
 }
 
-// firstPath is in the validator's directory, so that a leaf has the file before it becomes a relay. A ledger node on a machine of
-// its own has its own program, and its own file.
-func (f Files) firstPath() string {
+// firstPaths begin in the validator's directory, so that a leaf has the file before it becomes a relay. A ledger node on a machine of
+// its own has its own program, and its own file. A copy lies beside the directory, and so outlasts its loss.
+func (f Files) firstPaths() [2]string {
+	directory := f.Home.Paths.Data
 	if f.Home.Ledger.IsRemote() {
-		return filepath.Join(f.Home.Ledger.Data, FirstFile)
+		directory = f.Home.Ledger.Data
 	}
-	return filepath.Join(f.Home.Paths.Data, FirstFile)
+	return [2]string{filepath.Join(directory, FirstFile), fmt.Sprintf("%s.%s-%x", filepath.Clean(directory), FirstFile, f.Chain[:8])}
 }
 
 // First returns the node's first build, or "" if it has had none.
 func (f Files) First() (string, error) {
-	text, err := f.read(f.firstPath())
+	text, err := f.read(f.firstPaths()[0])
+	if text == nil && err == nil {
+		text, _ = f.read(f.firstPaths()[1]) // The node may have no right to what is beside its directory.
+	}
 	return string(text), err
 }
 
-// NoteFirst makes a build the node's first, unless it has one.
+// NoteFirst makes a build the node's first, unless it has one, and replaces any copy that is lost.
 func (f Files) NoteFirst(name func() (string, error)) error {
 	first, err := f.First()
-	if err != nil || first != "" {
-		return err
-	} else if first, err = name(); err != nil {
+	if err == nil && first == "" {
+		first, err = name()
+	}
+	if err != nil {
 		return err
 	}
-	return f.write(f.firstPath(), []byte(first))
+	var faults [2]error
+	for i, path := range f.firstPaths() {
+		if kept, _ := f.read(path); string(kept) != first {
+			faults[i] = f.write(path, []byte(first))
+		}
+	}
+	return faults[0] // Likewise.
 }
 
 // ApprovalPath is where KeepApproval writes.

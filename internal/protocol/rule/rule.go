@@ -71,6 +71,9 @@ const RevocationsFinishTheirPass Rule = 5
 // LinksCoverInnerLegs has a linked trade need cover for a leg that stays within one position, as it does alone. Before, that netted to nothing.
 const LinksCoverInnerLegs Rule = 5
 
+// CutOffsPrecedeTheDayChange refuses a cut-off that is not within its date in the genesis file's zone too. Before, only another zone's was.
+const CutOffsPrecedeTheDayChange Rule = 5
+
 // FreezeCoversPledges keeps a taker from what a frozen account has pledged.
 const FreezeCoversPledges Rule = 5
 
