@@ -33,8 +33,10 @@ func (c *Client) FetchHandovers(ctx context.Context) (err error) {
 	}
 	c.mutex.Unlock()
 	for _, node := range c.options.Nodes {
-		if !slices.Contains(addresses, node.Address) {
-			addresses = append(addresses, node.Address)
+		for _, address := range append(node.standbys(), node.Address) {
+			if !slices.Contains(addresses, address) {
+				addresses = append(addresses, address)
+			}
 		}
 	}
 	for some := range slices.Chunk(addresses, poolSize) {

@@ -34,10 +34,10 @@ const servedHandshakes = 4
 // A candidate is a node that the client may connect to, with what the client remembers of it from one connection to the
 // next.
 type candidate struct {
-	// Node is how the node is dialled next. If a connection fails before it has served, the address is swapped with
-	// otherAddress, if there is one.
+	// Node is how the node is dialled next. If a connection fails before it has served, the first of otherAddresses
+	// takes its turn.
 	Node
-	otherAddress string
+	otherAddresses []string
 	// listed is the node as Options.Nodes gives it, and place is its index there. published is the node's address on
 	// the chain, if that differs from the listed address.
 	listed    Node
@@ -166,8 +166,8 @@ func (c *Client) moveBack(node *candidate) {
 func (c *Client) noteFailure(l *link, cause error, now time.Time) {
 	node := l.node
 	c.lastFailure = fmt.Errorf("%s: %w", node.Address, cause)
-	if !l.serving && node.otherAddress != "" {
-		node.Address, node.otherAddress = node.otherAddress, node.Address
+	if !l.serving && len(node.otherAddresses) > 0 {
+		node.Address, node.otherAddresses = node.otherAddresses[0], slices.Concat(node.otherAddresses[1:], []string{node.Address})
 	}
 	node.failing, node.wasLeaf = true, errors.Is(cause, errLeaf)
 	wait := redialTime * time.Duration(1+slices.Index(c.candidates, node)/redialsAtOnce)

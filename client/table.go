@@ -57,7 +57,7 @@ func (t table) rank(options *Options, random *rand.Rand) (candidates []*candidat
 	for place, node := range options.Nodes {
 		validator, found := known[node.Name]
 		if !found || node.Name == "" {
-			candidates = append(candidates, &candidate{Node: node, listed: node, place: place, weight: 1, isBatcher: true})
+			candidates = append(candidates, &candidate{Node: node, otherAddresses: node.standbys(), listed: node, place: place, weight: 1, isBatcher: true})
 			continue
 		}
 		named[node.Name], node.Own = true, node.Own && !shared[node.Name]
@@ -115,15 +115,22 @@ func (t table) names() (known map[string]stake.Index, shared map[string]bool) {
 // be newer than the address in the options. That listed address is kept to fall back on, since it may be the only way
 // through a desk's firewall.
 func (t table) relay(validator stake.Index, listed Node) *candidate {
-	relay := &candidate{Node: listed, listed: listed, weight: float64(t.network.Duties().Of(validator)), isBatcher: t.network.IsBatcher(validator)}
+	relay := &candidate{Node: listed, otherAddresses: listed.standbys(), listed: listed, weight: float64(t.network.Duties().Of(validator)), isBatcher: t.network.IsBatcher(validator)}
 	if batchers := len(t.network.Batchers()); relay.isBatcher && batchers < len(t.network.Relays()) {
 		// Batchers are a draw by stake themselves. This gives them most of the pool, in the same proportions.
 		relay.weight += 2 * max(relay.weight, float64(t.network.Duties().Total())/float64(batchers))
 	}
 	if address, usable := t.published(validator); usable && address != listed.Address {
-		relay.Address, relay.published, relay.otherAddress = address, address, listed.Address
+		relay.Address, relay.published, relay.otherAddresses = address, address, append(relay.otherAddresses, listed.Address)
 	}
 	return relay
+}
+
+func (n Node) standbys() []string {
+	if n.Standby == "" {
+		return nil
+	}
+	return []string{n.Standby}
 }
 
 func (t table) published(validator stake.Index) (address string, usable bool) {
@@ -147,6 +154,9 @@ func checkNodes(nodes []Node) error {
 	}
 	for _, node := range nodes {
 		_, observer, err := parseAddress(node.Address)
+		if err == nil && node.Standby != "" {
+			err = CheckValidatorAddress(node.Standby)
+		}
 		if err != nil {
 			return err
 		}

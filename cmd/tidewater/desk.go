@@ -181,7 +181,7 @@ func (d *desk) listNodes(file *genesis.File) ([]client.Node, error) {
 	for i, address := range addresses {
 		name := file.Validators[i].Name
 		if address.API != "" && !slices.ContainsFunc(own, func(node client.Node) bool { return node.Name == name }) {
-			nodes = append(nodes, client.Node{Address: address.API, Name: name})
+			nodes = append(nodes, client.Node{Address: address.API, Standby: address.Standby, Name: name})
 		}
 	}
 	return nodes, nil

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"runtime"
 	"syscall"
 	"time"
 
@@ -49,6 +50,9 @@ After every start it catches up before it answers, and a validator sits out a fe
 			options := nodeOptions(command, home)
 			options.LedgerCommand = func(ctx context.Context) (*exec.Cmd, error) {
 				child := exec.CommandContext(ctx, program, "ledger-node", "--home", directory)
+				if runtime.GOOS == "linux" { // A new program may have been put at that path. This is the one that runs.
+					child.Path = "/proc/self/exe"
+				}
 				child.Stderr = command.ErrOrStderr()
 				return child, nil
 			}

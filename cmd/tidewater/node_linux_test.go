@@ -21,7 +21,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/devnet"
 	"github.com/tidewater-clearing/tidewater/internal/testkit"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
-	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 // firstValidatorOf founds a network of equal validators, and returns the first one's home too. It starts none.
@@ -106,9 +105,6 @@ func TestRootMakesNoRecordThatTheValidatorCouldNotRead(t *testing.T) {
 func TestAValidatorStartsItsLedgerNodeFromItsOwnProgram(t *testing.T) {
 	testkit.Slow(t)
 	t.Parallel()
-	if openbug.Fails(t, 1513, "from the program that was put in its place") {
-		return
-	}
 	home, cluster := firstValidatorOf(t, 1)
 	installed := filepath.Join(t.TempDir(), "tidewater")
 	must.Succeed(t, exec.Command("cp", string(clitest.Self), installed).Run())

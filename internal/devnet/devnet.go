@@ -264,7 +264,7 @@ func Open(dir string) (Network, error) {
 func (n Network) Nodes(validators []int) (nodes []client.Node) {
 	for _, validator := range validators {
 		if api := n.Addresses[validator].API; api != "" {
-			nodes = append(nodes, client.Node{Name: n.Genesis.Validators[validator].Name, Address: api})
+			nodes = append(nodes, client.Node{Name: n.Genesis.Validators[validator].Name, Address: api, Standby: n.Addresses[validator].Standby})
 		}
 	}
 	return nodes

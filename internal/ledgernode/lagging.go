@@ -17,7 +17,7 @@ type lagging struct {
 
 // knownFinal is the highest height that a seal or the store shows to be final.
 func (n *Node) knownFinal() uint64 {
-	if n.standsBy() { // It is shown no seals.
+	if n.standsBy() { // It may be shown no seals.
 		return n.standing.Final
 	}
 	return max(max(n.forest.SealedHeight(), 1)-1, n.replica.PutOff())
@@ -44,7 +44,7 @@ func (n *Node) patienceEnds() time.Time {
 func (n *Node) catchUpIfStuck(now time.Time) {
 	if !n.lags() {
 		n.movedAt = now
-	} else if n.standsBy() || n.executed+2 < n.tipHeight() || n.catchUp.Active() || timer.HasPassed(n.patienceEnds(), now) {
+	} else if n.standsBy() && !(n.isShownBlocks && n.path.Whole) || n.executed+2 < n.tipHeight() || n.catchUp.Active() || timer.HasPassed(n.patienceEnds(), now) {
 		n.goal = n.knownFinal()
 		n.catchUp.Reach(now, n.goal)
 	}

@@ -145,6 +145,7 @@ type Node struct {
 	executor
 	lagging
 	currency
+	twinship
 	pings  pings
 	chores choresPause
 	steps  timeline.Timeline
@@ -341,6 +342,7 @@ func (n *Node) take(now time.Time, notice link.Notice) {
 		n.takeTable(now, notice)
 	case link.Standing:
 		n.takeStanding(now, notice)
+		n.pulse()
 	case link.Opening:
 		n.pool.NextOpening(now, notice.At, notice.Proposer)
 	case link.Correction:
@@ -349,6 +351,7 @@ func (n *Node) take(now time.Time, notice link.Notice) {
 		n.config.Listener.Attested(notice.Header)
 	case link.RollCall:
 		n.rollCall = notice
+	case link.Serving: // Whoever runs the node has the port for desks.
 	case link.Landmark:
 		n.compareLandmark(notice)
 	case link.Forked:
@@ -365,7 +368,7 @@ func (n *Node) Receive(now time.Time, from stake.Index, on peer.Channel, payload
 	if n.halted() || !n.listensTo(from, on) {
 		return
 	}
-	n.now = now
+	n.now, n.hasHeardPeer = now, n.hasHeardPeer || from != n.self
 	n.health.Heard(from, now)
 	if on == peer.Batch {
 		n.pool.Receive(now, from, payload)

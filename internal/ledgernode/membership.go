@@ -108,7 +108,9 @@ func (n *Node) updateDirectory() {
 }
 
 func (n *Node) followElectorate(now time.Time) {
-	if n.relay {
+	if n.relay && n.standsBy() {
+		n.pool.Follow(now, n.electorate(), n.peers())
+	} else if n.relay {
 		n.pool.Follow(now, n.electorate(), n.roster.Relays)
 	}
 	n.catchUp.StandsBy = n.standsBy()
@@ -139,7 +141,7 @@ func (n *Node) isIsolated() bool {
 			linked.Add(relay)
 		}
 	}
-	return n.relay && n.isMeshed() && !canVouch(n.electorate(), linked)
+	return n.relay && n.isMeshed() && !n.electorate().CanVouch(linked)
 }
 
 // reportReach tells the validator, which signs Ready for a change only if its ledger node could serve under that.
@@ -154,10 +156,6 @@ func (n *Node) reportReach() {
 		}
 	}
 	n.report(link.Reach{Relays: linked})
-}
-
-func canVouch(voters *chain.Network, relays stake.Set) bool {
-	return stake.Weigh(voters.Table, relays).Reaches(voters.Threshold(chain.Statement{Kind: chain.Check, Electorate: voters.Electorate}))
 }
 
 // A validator that retires is shut out, but its ledger node may be the only archive that has some old blocks. So a

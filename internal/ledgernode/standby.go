@@ -1,20 +1,46 @@
 package ledgernode
 
 import (
+	"cmp"
 	"errors"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/link"
+	"github.com/tidewater-clearing/tidewater/internal/link/condition"
 	"github.com/tidewater-clearing/tidewater/internal/p2p/peer"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 )
 
 // A relay may have a second ledger node, which stands by: see engine.Twins. The two show the same key, so each knows the
-// other, its twin, by their validator's own number. A standby has no other peer. It catches up from its twin, checking
-// every proof as usual, and serves no desk.
+// other, its twin, by their validator's own number. A standby has no other peer. It is shown the same blocks as its twin, and gets
+// their batches from that, checking all as usual. It serves no desk.
 
 var errStandsBy = errors.New("this ledger node only stands by")
 
+// twinship is what a ledger node on a machine of its own keeps for the choice between it and its twin.
+type twinship struct {
+	// isShownBlocks is set once its validator has shown it any. One of an older build shows a standby none.
+	isShownBlocks bool
+	// hasHeardPeer says that another relay has spoken since the last pulse.
+	hasHeardPeer bool
+}
+
+func (n *Node) pulse() {
+	if n.config.Remote && n.relay {
+		lacks := n.starved || slices.ContainsFunc(n.checks, func(check link.Check) bool { return n.pool.Holds(check.Candidate) == chain.Missing })
+		n.report(link.Pulse{Lacks: lacks, HearsNobody: !n.hasHeardPeer && len(n.roster.Relays) > 1})
+		n.hasHeardPeer = false
+	}
+}
+
 func (n *Node) standsBy() bool { return n.follows != "" }
+
+func (n *Node) isReadyStandby() bool {
+	isMoving := n.standing.Condition == condition.Healthy || n.standing.Condition == condition.Emergency
+	return n.standsBy() && isMoving && n.isSure() && n.final.Height+maxLag >= n.standing.Final && !n.halted() && !n.mayLackHistory()
+}
 
 // withTwin lets the twin in. Only a standby dials, and it knows nobody else.
 func (n *Node) withTwin(directory peer.Directory) peer.Directory {
@@ -61,6 +87,14 @@ func (n *Node) takeOver() {
 	for _, relay := range n.roster.Relays { // It is isolated until its calls get through.
 		n.unlinked[relay] = relay != n.self
 	}
-	n.startFollowing()
+	n.toldBarred, n.checks, n.want, n.moved = nil, nil, link.Want{}, true
+	n.greet()
+	for _, done := range slices.SortedFunc(maps.Values(n.executions), func(a, b *execution) int {
+		return cmp.Or(cmp.Compare(a.block.Height, b.block.Height), a.began.Compare(b.began))
+	}) {
+		if done.block.Height > n.final.Height {
+			n.reportExecuted(done.block.Hash())
+		}
+	}
 	n.reportBarred()
 }

@@ -21,6 +21,10 @@ type Status struct {
 	Relay, Observer bool
 	// Unsure means that the node may know less than it reported before it started: see isSure.
 	Unsure bool
+	// HeightStands means that Final is at least any that was reported before. It may be set though the node stands by or has halted.
+	HeightStands bool
+	// IsReadyStandby means that it stands by, keeps up with a chain that moves, and on an archive has the history.
+	IsReadyStandby bool
 	// Fetched means that the node has every final block that its validator knows of.
 	Fetched bool
 	// MayBeRestored means that the node must serve no desk, whatever its condition: see mayBeRestored.
@@ -127,6 +131,7 @@ func (n *Node) assess() Status {
 		Final: n.final, Alarm: n.alarm, Fork: n.fork, Validator: n.standing, Roster: n.roster, Electorate: n.electorate(), lacking: n.lackingInStall(), seated: seated,
 		ArchivedStake: n.catchUp.ArchivedStake(), LacksArchive: n.catchUp.LacksArchive(), unreached: n.unreachedInStall(),
 	}
+	status.HeightStands, status.IsReadyStandby = n.isSure(), n.isReadyStandby()
 	status.gap, status.unsigned = n.firstRepairs()
 	status.MayBeRestored, status.drought = n.mayBeRestored(), n.drought
 	status.becomesArchive, status.doubtsFiles = n.becomesArchive, n.catchUp.MayLackFiles()

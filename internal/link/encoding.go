@@ -48,6 +48,8 @@ const (
 	reachKind
 	buildKind
 	barredKind
+	pulseKind
+	servingKind
 )
 
 // These are far more than any reason or address takes.
@@ -86,6 +88,8 @@ func AppendNotice(out []byte, notice Notice, now time.Time) []byte {
 		return appendIndex(n.Seal.Append(append(out, landmarkKind)), n.From)
 	case Forked:
 		return AppendReport(out, n)
+	case Serving:
+		return AppendReport(out, n)
 	}
 	panic("a notice has no encoding")
 }
@@ -123,6 +127,8 @@ func ReadNotice(r *wire.Reader, now time.Time) Notice {
 		return Landmark{Seal: chain.ReadCertificate(r), From: readIndex(r)}
 	case forkedKind:
 		return readForked(r)
+	case servingKind:
+		return Serving{Address: string(r.Bytes(maxAddressLength))}
 	}
 	r.Fail("not a notice")
 	return nil
@@ -160,6 +166,10 @@ func AppendReport(out []byte, report Report) []byte {
 		return append(binary.AppendUvarint(append(out, observerNonceKind), r.Member), r.Nonce[:]...)
 	case Listening:
 		return wire.AppendBytes(append(out, listeningKind), r.Address)
+	case Pulse:
+		return wire.AppendBool(wire.AppendBool(append(out, pulseKind), r.Lacks), r.HearsNobody)
+	case Serving:
+		return wire.AppendBytes(append(out, servingKind), r.Address)
 	}
 	panic("a report has no encoding")
 }
@@ -196,6 +206,10 @@ func ReadReport(r *wire.Reader) Report {
 		return report
 	case listeningKind:
 		return Listening{Address: string(r.Bytes(maxAddressLength))}
+	case pulseKind:
+		return Pulse{Lacks: r.Bool(), HearsNobody: r.Bool()}
+	case servingKind:
+		return Serving{Address: string(r.Bytes(maxAddressLength))}
 	}
 	r.Fail("not a report")
 	return nil

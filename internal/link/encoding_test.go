@@ -40,6 +40,7 @@ func examples(t testing.TB) (notices []Notice, reports []Report) {
 		Progress{true, final, false, true}, Progress{false, chain.FinalBlock{Block: new(chain.Block)}, true, false}, Executed{hash, 7, results, change},
 		Verdict{hash, true}, Selection{hash, []chain.Hash{hash}, true, 1_800_000_000_000}, Want{hash, 7}, Pong{}, forked, ObserverNonce{7, chain.Nonce{1}}, Listening{"b:4"}, Recalled{block}, Reach{stake.SetOf(3, 9)},
 		Barred{epoch.BarredOperators{{Member: 7, Listed: [32]byte{1}, Present: [32]byte{2}, IsSuspended: true, AsOf: 3}}},
+		Pulse{Lacks: true}, Pulse{HearsNobody: true}, Serving{Address: "twin:7401"},
 		Build{epoch.Build{Name: "0.3.1+3f2a9c1", IsFirst: true, Approval: 7}},
 	}
 	return notices, reports

@@ -136,6 +136,16 @@ type Pong struct{}
 // Listening says where a ledger node on a machine of its own takes calls from others, and so from a standby.
 type Listening struct{ Address string }
 
+// A Pulse answers each Standing at once, from a ledger node on a machine of its own. No job delays it.
+type Pulse struct {
+	// Lacks says that it waits for a block's batches, and HearsNobody that no other relay has spoken since the last Pulse.
+	Lacks, HearsNobody bool
+}
+
+// Serving says where a ledger node on a machine of its own takes desks' calls. As a notice, it has one that stands by pass its
+// own desks' calls on to there.
+type Serving struct{ Address string }
+
 // ObserverNonce asks the validator to get the nonce of a member's observer into a block.
 type ObserverNonce struct {
 	Member uint64
@@ -165,6 +175,7 @@ func (Select) notice()    {}
 func (Ping) notice()      {}
 func (Landmark) notice()  {}
 func (Forked) notice()    {}
+func (Serving) notice()   {}
 
 func (Progress) report()      {}
 func (Executed) report()      {}
@@ -179,6 +190,8 @@ func (Pong) report()          {}
 func (Forked) report()        {}
 func (ObserverNonce) report() {}
 func (Listening) report()     {}
+func (Pulse) report()         {}
+func (Serving) report()       {}
 
 // IsKnownIn reports whether a validator knows a report, if its build supports a protocol version and no later one. It
 // would end the link at one that it doesn't know.
@@ -188,6 +201,8 @@ func IsKnownIn(version uint32, report Report) bool {
 		return version >= genesis.Version4
 	case Barred:
 		return rule.LedgersNameBarredOperators.HoldsIn(version)
+	case Pulse, Serving:
+		return rule.TwinsShareTheWork.HoldsIn(version)
 	}
 	return true
 }

@@ -197,9 +197,12 @@ func (l *ledgerNode) identifyBuild() error {
 
 // report sends to the validator. What a link says first is followed by the build.
 func (l *ledgerNode) report(report link.Report) {
-	l.link.Send(report)
+	// Whatever its build, a validator that runs supports the chain's version.
+	if l.parentVersion == nil || link.IsKnownIn(max(*l.parentVersion, l.history.Latest().Version), report) {
+		l.link.Send(report)
+	}
 	if progress, is := report.(link.Progress); is && progress.Fresh {
-		l.link.Send(link.Build{Build: l.build.whole()})
+		l.report(link.Build{Build: l.build.whole()})
 	} else if is && l.node != nil {
 		l.reviewAdmitted()
 	}

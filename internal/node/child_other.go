@@ -5,3 +5,5 @@ package node
 import "syscall"
 
 func childAttributes() *syscall.SysProcAttr { return nil }
+
+func nameChild() {}

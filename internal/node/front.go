@@ -49,9 +49,6 @@ type front struct {
 	network    *chain.Network
 	networkKey func() ed25519.PrivateKey
 
-	// standsBy is nil in a validator.
-	standsBy func() bool
-
 	// index gives the validator's index, and is nil in an observer.
 	index      func() stake.Index
 	firstBuild *firstBuild
@@ -106,7 +103,7 @@ func (f *front) readFounders() (founders []epoch.Addresses, err error) {
 		return nil, fmt.Errorf("%s: %d addresses for %d validators", path, len(addresses), validators)
 	}
 	for _, address := range addresses {
-		founders = append(founders, epoch.Addresses(address))
+		founders = append(founders, epoch.Addresses{Peer: address.Peer, API: address.API, Region: address.Region, Ledger: address.Ledger})
 	}
 	return founders, err
 }
@@ -166,8 +163,12 @@ func (f *front) serve(ctx context.Context, parts ...func(context.Context) error)
 func linger(ctx context.Context) { sleep(ctx, alarmTime) }
 
 // sleep waits for a while, and reports false if ctx has ended.
-func sleep(ctx context.Context, duration time.Duration) bool {
+func sleep(ctx context.Context, duration time.Duration) bool { return sleepUnless(ctx, duration, nil) }
+
+// sleepUnless is sleep, but can be woken.
+func sleepUnless(ctx context.Context, duration time.Duration, woken <-chan struct{}) bool {
 	select {
+	case <-woken:
 	case <-time.After(duration):
 	case <-ctx.Done():
 	}
@@ -203,26 +204,30 @@ func (f *front) finalized(final ledgernode.Final) {
 }
 
 // monitoring returns the routes that both listeners offer.
-func (f *front) monitoring() *http.ServeMux {
+func (f *front) monitoring(isForDesks bool) *http.ServeMux {
 	routes := http.NewServeMux()
 	routes.Handle("/", f.console.Handler())
-	routes.HandleFunc("GET /health", f.serveHealth)
+	routes.HandleFunc("GET /health", func(response http.ResponseWriter, _ *http.Request) { f.serveHealth(response, isForDesks) })
 	routes.Handle("GET /metrics", promhttp.HandlerFor(f.metrics.registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4, DisableCompression: true}))
 	return routes
 }
 
-// serveHealth answers 200 while transfers are being confirmed and an archive is whole, and 503 otherwise.
-func (f *front) serveHealth(response http.ResponseWriter, _ *http.Request) {
+// serveHealth answers 200 while transfers are being confirmed and an archive is whole, and 503 otherwise. A standby that
+// is ready is well too, but not at the desks' address, where a load balancer may be asking.
+func (f *front) serveHealth(response http.ResponseWriter, isForDesks bool) {
 	status := f.status()
+	name := conditions[status.Condition]
 	response.Header().Set("Content-Type", "application/json")
-	if status.Condition != api.Healthy && status.Condition != api.Emergency {
+	if status.IsReadyStandby && !isForDesks {
+		name = "standing_by"
+	} else if status.Condition != api.Healthy && status.Condition != api.Emergency {
 		response.WriteHeader(http.StatusServiceUnavailable)
 	}
 	_ = json.NewEncoder(response).Encode(struct { // A caller that has gone needs no answer.
 		Condition string `json:"condition"`
 		Reason    string `json:"reason,omitempty"`
 		Voting    bool   `json:"voting"`
-	}{conditions[status.Condition], status.Reason, status.Voting})
+	}{name, status.Reason, status.Voting})
 }
 
 var conditions = map[api.Condition]string{
@@ -237,7 +242,7 @@ func (f *front) serveAPI(ctx context.Context) (err error) {
 			return fmt.Errorf("tls.certificate: %w", err)
 		}
 	}
-	return f.api.Serve(ctx, f.apiListener, keys, f.monitoring())
+	return f.api.Serve(ctx, f.apiListener, keys, f.monitoring(true))
 }
 
 // serveAdmin serves the same as serveAPI, without TLS, and adds profiling. The configuration allows only a loopback
@@ -246,7 +251,7 @@ func (f *front) serveAdmin(ctx context.Context) error {
 	if f.adminListener == nil {
 		return nil
 	}
-	routes := f.monitoring()
+	routes := f.monitoring(false)
 	if f.index != nil {
 		routes.HandleFunc("GET /build", func(response http.ResponseWriter, request *http.Request) { f.judgeBuild(f.index(), response, request) })
 	}

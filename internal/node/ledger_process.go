@@ -64,7 +64,6 @@ func (l *ledgerProcess) assemble(backend api.Backend, versionOf func(stake.Index
 		Network: l.network, Self: backend.Self, ObserverOf: backend.ObserverOf, Status: l.consoleStatus,
 		KeepsLedger: backend.Ledger != nil, Block: l.api.StoredBlock, VersionOf: versionOf, Builds: backend.Builds,
 	})
-	l.standsBy = func() bool { return l.node.Status().StandsBy() }
 	l.metrics = newMetrics(&l.front)
 	l.metrics.watchBucket(l.older.keeper)
 }

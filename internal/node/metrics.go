@@ -41,7 +41,7 @@ func newMetrics(f *front) *metrics {
 		Name: "instruction_outcomes_total", Help: "Final outcomes: settled, refused, or a step of a trade that is still open. Blocks fetched in bulk are not counted.",
 	}, []string{"outcome"})
 	m.gauge("build_info", "Always 1. Its label is the version of the software.", prometheus.Labels{"version": release.Version()}, func() uint64 { return 1 })
-	m.registry.MustRegister(finalHeight(status, f.standsBy))
+	m.registry.MustRegister(finalHeight(status))
 	m.gauge("stake", "All stake in the table in force.", nil, func() uint64 { return epoch.HistoryOf(network).Current().Table.Total() })
 	m.gauge("alarm", "1 if this node has found a ratified block false, or two final blocks that conflict, and halted.", nil, func() uint64 { return oneIf(status().Halted && !status().Stopped) })
 	m.counter("log_dropped_lines_total", "Lines of the log that could not be written.", nil, f.droppedLogLines)
@@ -60,11 +60,11 @@ func (m *metrics) histogram(name, help string, least float64) prometheus.Histogr
 	return m.factory.NewHistogram(prometheus.HistogramOpts{Name: name, Help: help, Buckets: prometheus.ExponentialBuckets(least, 2, 10)})
 }
 
-// finalHeight has no value while the node may know less than it reported before it started. standsBy may be nil.
-func finalHeight(status func() api.Status, standsBy func() bool) prometheus.Collector {
+// finalHeight has no value while the node may know less than it reported before it started.
+func finalHeight(status func() api.Status) prometheus.Collector {
 	described := prometheus.NewDesc("tidewater_final_height", "The highest final block on disk.", nil, nil)
 	return prometheus.CollectorFunc(func(values chan<- prometheus.Metric) {
-		if now := status(); !now.Unsure || now.Halted || standsBy != nil && standsBy() {
+		if now := status(); !now.Unsure || now.HeightStands {
 			values <- prometheus.MustNewConstMetric(described, prometheus.GaugeValue, float64(now.CatchUp.Height))
 		}
 	})

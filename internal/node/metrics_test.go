@@ -10,7 +10,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
-	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 func TestTradesThatSettleInAClosingBlockAreCounted(t *testing.T) {
@@ -26,7 +25,7 @@ func TestTradesThatSettleInAClosingBlockAreCounted(t *testing.T) {
 
 func TestTheFinalHeightIsLeftOutWhileItMayHaveFallen(t *testing.T) {
 	status, registry := api.Status{Unsure: true}, prometheus.NewRegistry()
-	registry.MustRegister(finalHeight(func() api.Status { return status }, nil))
+	registry.MustRegister(finalHeight(func() api.Status { return status }))
 	for _, status.Unsure = range []bool{true, false} {
 		if given := len(must.Get(registry.Gather())) > 0; given == status.Unsure {
 			t.Errorf("while unsure is %t, it is given: %t", status.Unsure, given)
@@ -35,13 +34,10 @@ func TestTheFinalHeightIsLeftOutWhileItMayHaveFallen(t *testing.T) {
 }
 
 func TestAStandbysFinalHeightDoesNotFallWhenItLosesItsDisk(t *testing.T) {
-	if openbug.Fails(t, 1562, "has fallen to 0") {
-		return
-	}
 	var highest float64
 	for _, onDisk := range []uint64{207, 0} {
-		status, registry := api.Status{Unsure: true, CatchUp: api.Progress{Height: onDisk, Target: 207}}, prometheus.NewRegistry()
-		registry.MustRegister(finalHeight(func() api.Status { return status }, func() bool { return true }))
+		status, registry := api.Status{Unsure: true, HeightStands: onDisk >= 207, CatchUp: api.Progress{Height: onDisk, Target: 207}}, prometheus.NewRegistry()
+		registry.MustRegister(finalHeight(func() api.Status { return status }))
 		for _, family := range must.Get(registry.Gather()) {
 			given := family.GetMetric()[0].GetGauge().GetValue()
 			if highest = max(highest, given); given < highest {

@@ -32,6 +32,9 @@ import (
 
 // Options say which node to run, and in what surroundings.
 type Options struct {
+	// parentVersion is set in a child, which may be of a later build than its validator: see versionVariable.
+	parentVersion *uint32
+
 	Home config.Home
 	// FS holds the node's data directory, and LedgerFS that of its ledger node. If LedgerFS is nil, FS holds both.
 	FS, LedgerFS disk.FS

@@ -29,7 +29,7 @@ func (v *validator) describe() api.Status {
 	described := v.withClock(api.Status{
 		Condition: apiConditions[shown], Reason: v.withShortage(reason), Voting: status.Voting, StakePresent: status.Present,
 		CatchUp: api.Progress{Height: status.Final, Target: status.Target},
-		Unsure:  status.Unsure, Halted: status.Stopped != nil, Stopped: status.Stopped != nil && !errors.Is(status.Stopped, engine.ErrAlarm), Final: status.Newest, Fork: status.Fork,
+		Unsure:  status.Unsure, HeightStands: status.HeightStands && status.Stopped != nil, Halted: status.Stopped != nil, Stopped: status.Stopped != nil && !errors.Is(status.Stopped, engine.ErrAlarm), Final: status.Newest, Fork: status.Fork,
 		Electorate: status.Electorate, Proposal: v.describeProposal(status.Roster.Proposed, status.Final, status.ReadyStake), Versions: v.versions,
 	})
 	return v.clearances.qualify(described, status.Build, status.Self, status.Roster.Epochs)
@@ -47,6 +47,8 @@ func (l *ledgerProcess) describe() api.Status {
 		Unsure:  status.Unsure, Fetched: status.Fetched, MayBeRestored: status.MayBeRestored, KnownFinal: validator.Final, Halted: halted, Stopped: halted && status.Alarm == "", Final: status.Final, Fork: status.Fork,
 		Electorate: status.Electorate, Proposal: l.describeProposal(status.Roster.Proposed, final, validator.Ready), Versions: l.versions,
 	})
+	described.HeightStands = status.HeightStands && (halted || status.StandsBy())
+	described.IsReadyStandby = status.IsReadyStandby && l.clearances.now.of(l.build.whole(), l.index(), status.Roster.Latest) != epoch.Barred
 	if !status.Relay {
 		return described
 	}

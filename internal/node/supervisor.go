@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -25,6 +26,9 @@ import (
 
 // linkDescriptor is the file descriptor at which a child finds its end of the link: the first after the standard three.
 const linkDescriptor = 3
+
+// versionVariable tells a child the newest protocol version that its validator supports.
+const versionVariable = "TIDEWATER_VALIDATOR_VERSION"
 
 const linkField, standbyField = "ledger.link", "ledger.standby"
 
@@ -47,6 +51,8 @@ type supervisor struct {
 	// starts counts the ledger nodes that have been started, or dialled with success.
 	starts atomic.Uint64
 	loops  watchdog.LoopGuard
+	// hurry cuts short the pause before the next call to the first machine.
+	hurry chan struct{}
 }
 
 func (s *supervisor) note(relay bool) {
@@ -124,18 +130,14 @@ func (s *supervisor) keepLedgerNode(ctx context.Context, relay bool) {
 		if relay {
 			s.loop.urgently(func(time.Time) { s.engine.Twins().Expect(linkField, standbyField) })
 		}
-		beside.Go(func() {
-			if sleep(ctx, firstLinksLead) {
-				s.repeat(ctx, relay, s.linkRemote(standbyField, address), s.engine.Status)
-			}
-		})
+		beside.Go(func() { s.repeat(ctx, relay, s.linkRemote(standbyField, address), s.engine.Status, nil) })
 	}
-	s.repeat(ctx, relay, live, s.engine.Status)
+	s.repeat(ctx, relay, live, s.engine.Status, s.hurry)
 }
 
 // repeat calls live again whenever it returns, and reports each end that no change of role explains.
-func (s *supervisor) repeat(ctx context.Context, relay bool, live func(context.Context, bool) error, status func() engine.Status) {
-	for pause := time.Duration(0); sleep(ctx, pause); {
+func (s *supervisor) repeat(ctx context.Context, relay bool, live func(context.Context, bool) error, status func() engine.Status, hurry <-chan struct{}) {
+	for pause := time.Duration(0); sleepUnless(ctx, pause, hurry); {
 		began, roleChanges := time.Now(), status().RoleChanges
 		err := live(ctx, relay)
 		if now := status(); ctx.Err() != nil || now.Relay != relay || now.RoleChanges != roleChanges {
@@ -224,6 +226,7 @@ func (s *supervisor) startChild(ctx context.Context, end *os.File) (_ *os.Proces
 	if err != nil {
 		return nil, nil, err
 	}
+	command.Env = append(command.Environ(), fmt.Sprint(versionVariable, "=", slices.Max(s.versions)))
 	command.ExtraFiles, command.SysProcAttr = []*os.File{end}, childAttributes()
 	command.Cancel, command.WaitDelay = func() error { return command.Process.Signal(syscall.SIGTERM) }, stopPatience
 	err = command.Start()
@@ -238,11 +241,30 @@ func (s *supervisor) linkRemote(field, address string) func(ctx context.Context,
 			return err
 		}
 		stream, err := socket.Dial(ctx, address, key.Network.Ed25519(), s.versions...)
+		if err == nil && field == standbyField {
+			s.letFirstLead(ctx)
+		}
 		if err == nil {
 			s.log.Info("linked to a ledger node", "at", field)
 			err = s.link(ctx, stream, relay, field, func(end *validatorEnd) { end.EndIfSilent(address, key.Network.Ed25519()) })
 		}
 		return fmt.Errorf("%s: %w", field, err)
+	}
+}
+
+// letFirstLead has the first machine called at once if no ledger node is active, and gives that time to answer. After a power cut
+// either may be back in the pause between two calls, and the one that links first becomes the active one.
+func (s *supervisor) letFirstLead(ctx context.Context) {
+	ctx, stop := context.WithTimeout(ctx, firstLinksLead)
+	defer stop()
+	for s.engine.Status().Twins.Vacant {
+		select {
+		case s.hurry <- struct{}{}:
+		default:
+		}
+		if !sleep(ctx, shortestRestartPause) {
+			return
+		}
 	}
 }
 
@@ -270,8 +292,11 @@ func (s *supervisor) link(ctx context.Context, stream net.Conn, relay bool, name
 			return err
 		}
 		for i, report := range reports {
-			if listening, is := report.(link.Listening); is {
-				reports[i] = link.Listening{Address: onMachine(stream.RemoteAddr(), listening.Address)}
+			switch report := report.(type) {
+			case link.Listening:
+				reports[i] = link.Listening{Address: onMachine(stream.RemoteAddr(), report.Address)}
+			case link.Serving:
+				reports[i] = link.Serving{Address: onMachine(stream.RemoteAddr(), report.Address)}
 			}
 		}
 		s.loop.urgently(func(now time.Time) { s.engine.Twins().Hear(now, twin, reports...) })

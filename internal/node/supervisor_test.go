@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"net"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -28,9 +29,22 @@ func TestALedgerNodeThatEndsForAChangeOfRoleIsNotReportedAsFailed(t *testing.T) 
 				status.RoleChanges += 2
 			}
 			return end
-		}, func() engine.Status { return status })
+		}, func() engine.Status { return status }, nil)
 		if !slices.Equal(reported, []error{crashed}) {
 			t.Errorf("reported: %v", reported)
+		}
+	})
+}
+
+func TestAMachineWhoseLedgerNodeHangsEndsAtTheNextLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		links, release := make(chan net.Conn, 2), make(chan struct{})
+		defer close(release)
+		first, second := net.Pipe()
+		links <- first
+		links <- second
+		if err := runForEach(t.Context(), links, func(net.Conn) error { <-release; return nil }); !errors.Is(err, errHangs) {
+			t.Errorf("it ends with %v", err)
 		}
 	})
 }

@@ -14,7 +14,8 @@ const (
 	// within 10 s.
 	shortestRestartPause, longestRestartPause = 100 * time.Millisecond, 3 * time.Second
 	steadyLife                                = 10 * time.Second
-	// firstLinksLead lets the ledger node at ledger.link, whose addresses are the published ones, be the active one at first.
+	// firstLinksLead lets the ledger node at ledger.link, whose addresses are the published ones, be the active one
+	// if it answers as well as the standby.
 	firstLinksLead = time.Second
 	// clockWatchInterval is how often a validator looks whether the machine's clock has been set.
 	clockWatchInterval = 500 * time.Millisecond

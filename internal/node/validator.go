@@ -148,7 +148,7 @@ func (v *validator) assemble() {
 		Files: cmp.Or(v.LedgerFS, v.FS), Directory: home.Ledger.Data, Remote: home.Ledger.IsRemote(),
 	}
 	v.duty.Review(v.engine.Status().Roster.Latest)
-	v.supervisor = supervisor{validator: v, changed: make(chan struct{}, 1)}
+	v.supervisor = supervisor{validator: v, changed: make(chan struct{}, 1), hurry: make(chan struct{})}
 	v.api = api.New(api.Backend{Network: v.network, Self: v.self, Status: v.describe, Evidence: v.engine.Evidence})
 	v.status, v.index = v.qualified(v.describe), func() stake.Index { return v.self }
 	v.console = console.New(console.Node{

@@ -145,7 +145,7 @@ func (d *desks) send(orders []*order, turn int) {
 	}
 	running := slices.DeleteFunc(slices.Clone(d.relays), func(m *machine) bool { return m.desksNode() == nil })
 	if len(running) > 0 {
-		p := running[turn%len(running)].ledgerNode
+		p := running[turn%len(running)].desksNode()
 		p.after(d.upTo(deskTrip), func() { p.post(false, func(now time.Time) { d.submit(p, now, orders) }) })
 	}
 	d.after(resendPause, func() { d.send(orders, turn+1) })

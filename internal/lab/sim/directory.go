@@ -65,6 +65,11 @@ func (w *world) machineAt(address string, likely stake.Index) *machine {
 	if at := slices.IndexFunc(w.machines, listens); at >= 0 {
 		return w.machines[at]
 	}
+	if int(likely) < len(w.machines) {
+		if at := slices.IndexFunc(w.machines[likely].ledgerMachines, listens); at >= 0 {
+			return w.machines[likely].ledgerMachines[at]
+		}
+	}
 	return nil
 }
 

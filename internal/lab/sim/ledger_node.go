@@ -8,6 +8,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/lab/next"
 	"github.com/tidewater-clearing/tidewater/internal/lab/sim/cores"
 	"github.com/tidewater-clearing/tidewater/internal/lab/sim/costs"
+	"github.com/tidewater-clearing/tidewater/internal/ledger"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
 	messages "github.com/tidewater-clearing/tidewater/internal/link"
@@ -27,6 +28,8 @@ const shortestRestartPause, longestRestartPause = 100 * time.Millisecond, time.S
 type supervision struct {
 	// child is its ledger node. It is set even before that has opened its ledger.
 	child *process
+	// remotes take its place if the ledger node has machines of its own.
+	remotes []*remote
 	// seat is, in a ledger node's process, its validator's end of the link.
 	seat *engine.Twin
 	// looked is set once the validator has decided whether it needs a ledger node, and wasRelay is whether it was a
@@ -41,6 +44,10 @@ type supervision struct {
 // supervise starts a ledger node if the validator needs one and has none. It runs after each of the validator's
 // events.
 func (p *process) supervise() {
+	if p.ledgerMachines != nil {
+		p.superviseRemotes()
+		return
+	}
 	relay := p.engine.Status().Relay
 	if p.child != nil || p.resting || p.engine.Status().Staggered || p.looked && relay == p.wasRelay {
 		return
@@ -164,6 +171,11 @@ func (e *validatorEnd) Send(notice messages.Notice) {
 
 func (e *validatorEnd) Close() {
 	child := e.child
+	if child.owner != nil {
+		child.after(0, func() { child.end(false) })
+		child.parent.after(0, func() { child.parent.remoteEnded(child) })
+		return
+	}
 	child.world.after(0, func() {
 		if !child.dead {
 			child.end(false)
@@ -195,6 +207,10 @@ func (p *process) openLedger(notices []messages.Notice) {
 		Mistakes:  next.Flawed(func() workload.Flaw { return p.flaw }),
 		Transport: around.Transport, Jobs: around.Jobs, WrapHost: around.WrapHost, NewVerifier: around.NewVerifier,
 		Report: func(report messages.Report) { p.report(reports, report) }, Listener: ledgerListener{p}, Log: p.logger(),
+		Remote: p.owner != nil,
+	}
+	if w.slowBlocks != nil {
+		config.Mistakes = slowBlocks{w}
 	}
 	if p.withoutOpening {
 		config.Opening = ""
@@ -211,6 +227,9 @@ func (p *process) openLedger(notices []messages.Notice) {
 	}
 	p.state, p.ledgerNode = p.ledger, p
 	w.judge.opened(p)
+	if p.owner != nil {
+		p.report(reports, messages.Listening{Address: p.addresses[0]})
+	}
 	p.post(true, func(now time.Time) { p.ledger.Notify(now, notices[1:]...) })
 }
 
@@ -225,6 +244,16 @@ func (p *process) report(on *socket[messages.Report], report messages.Report) {
 	on.send(p, parent, report, messages.AppendReport, messages.ReadReport, func(reports []messages.Report) {
 		parent.post(true, func(now time.Time) { parent.engine.Twins().Hear(now, p.seat, reports...) })
 	})
+}
+
+// slowBlocks implements replica.Mistakes. It makes none, but takes its time.
+type slowBlocks struct{ *world }
+
+func (slowBlocks) AlsoCovers(*chain.Block) []byte { return nil }
+
+func (s slowBlocks) Limits(block *chain.Block, right ledger.Limits) ledger.Limits {
+	s.meter.Charge(costs.Executing, s.slowBlocks[block.Height])
+	return right
 }
 
 // ledgerListener implements ledgernode.Listener.
@@ -245,6 +274,9 @@ func (a ledgerListener) Finalized(final ledgernode.Final) {
 
 // desksNode returns the ledger node at which desks would find the machine, or nil if it has none that takes their calls.
 func (m *machine) desksNode() *process {
+	if m.ledgerMachines != nil {
+		return m.activeTwin()
+	}
 	if m.ledgerNode == nil || !m.ledgerNode.ledger.Status().Relay {
 		return nil
 	}
@@ -253,7 +285,9 @@ func (m *machine) desksNode() *process {
 
 // counterpart returns the process on another machine that is of the same kind as this one, or nil.
 func (p *process) counterpart(other *machine) *process {
-	if p.parent != nil {
+	if p.parent != nil && other.ledgerMachines != nil {
+		return other.passage()
+	} else if p.parent != nil {
 		return other.ledgerNode
 	}
 	return other.process

@@ -217,5 +217,5 @@ func (p *process) overhear(now time.Time, from stake.Index, channel peer.Channel
 
 // avoids reports whether all that a machine sends to another is lost, and all that it is sent.
 func (m *machine) avoids(other *machine) bool {
-	return m.cutOff || m.lostLink == other || m.unseen.Has(other.index)
+	return m.cutOff || m.cutFromPeers && !m.isSameSite(other) || m.lostLink == other || m.unseen.Has(other.index)
 }

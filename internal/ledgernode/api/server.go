@@ -55,6 +55,10 @@ type Status struct {
 	// Unsure means that the node has not seen the chain move since it started, and so may know less than it reported
 	// before the restart.
 	Unsure bool
+	// HeightStands means that its height has not fallen, though it may be Unsure since it stands by or has halted.
+	HeightStands bool
+	// IsReadyStandby means that it serves no desk, but could take over now.
+	IsReadyStandby bool
 	// Fetched means that the node has every final block that its peers have told it of. It may still be catching up,
 	// while it makes sure that there are no newer blocks.
 	Fetched bool

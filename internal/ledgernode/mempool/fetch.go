@@ -114,6 +114,9 @@ func (fr *fetcher) add(block *chain.Block, from stake.Index) {
 	}
 	fr.makeRoomToFetch()
 	f := &fetch{block: block, hash: hash, from: from, askedAt: fr.now, askAt: fr.now.Add(mergeTime + hopTime + fr.lag())}
+	if fr.HasStandby && len(fr.others) == 0 { // No forwarder will bring anything.
+		f.askAt = fr.now
+	}
 	fr.fetches = append(fr.fetches, f)
 	fr.takeStock(f)
 }
@@ -219,7 +222,7 @@ func (fr *fetcher) ask(f *fetch) {
 		f.searchedStore = true
 		fr.searchStore(f, missing)
 	}
-	if fr.HasStandby && (f.tries >= hubTries || len(fr.others) == 0) && fr.blocks.isRatified(f.hash) {
+	if fr.HasStandby && (len(fr.others) == 0 || f.tries >= hubTries && fr.blocks.isRatified(f.hash)) {
 		fr.requests.askForDigests(fr.Self, kindRequest, missing)
 	}
 	if len(missing) == 0 || len(fr.others) == 0 {

@@ -54,6 +54,9 @@ func newServer(s *surroundings, shelf *shelf, lanes *lanes) server {
 func (s *server) requester(relay stake.Index) *requester {
 	if s.requesters[relay] == nil {
 		limit := rate.Limit(max(servingRate/max(len(s.others), 1), minServingRate))
+		if relay == s.Self { // A standby has no other source.
+			limit = servingRate
+		}
 		s.requesters[relay] = &requester{backlog: backlog{to: relay}, allowance: rate.NewLimiter(limit, s.limits.block)}
 	}
 	return s.requesters[relay]

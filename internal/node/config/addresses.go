@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/url"
 	"os"
+	"slices"
 	"strconv"
 
 	"github.com/tidewater-clearing/tidewater/internal/csvfile"
@@ -24,6 +25,8 @@ type Address struct {
 	// Ledger is the host:port that ledger nodes dial. If it is empty, they dial Peer's host, three ports above Peer's
 	// port.
 	Ledger string
+	// Standby is the URL at which desks find the relay's standby. It may be empty.
+	Standby string
 }
 
 var addressColumns = []string{"validator", "peer", "api", "region", "ledger"}
@@ -42,13 +45,14 @@ func ReadAddresses(path string) ([]Address, error) {
 }
 
 func parseAddresses(text []byte) (addresses []Address, err error) {
-	format := csvfile.Format{Columns: []string{"validator", "peer", "api", "region?", "ledger?"}, NoOthers: true, NoShortLines: true}
+	format := csvfile.Format{Columns: []string{"validator", "peer", "api", "region?", "ledger?", "standby?"}, NoOthers: true, NoShortLines: true}
 	err = format.Read(bytes.NewReader(text), func(row *csvfile.Row) {
-		address := Address{Peer: row.Trimmed("peer"), API: row.Trimmed("api"), Region: row.Word("region"), Ledger: row.Trimmed("ledger")}
+		address := Address{Peer: row.Trimmed("peer"), API: row.Trimmed("api"), Region: row.Word("region"), Ledger: row.Trimmed("ledger"), Standby: row.Trimmed("standby")}
 		row.Refuse(errors.Join(
 			demand(row.Trimmed("validator") == strconv.Itoa(len(addresses)), "validator: expected %d, since validators count from 0 in the order of genesis", len(addresses)),
 			checkAddress("peer", address.Peer),
 			checkURL("api", address.API),
+			checkURL("standby", address.Standby),
 			checkOptionalAddress("ledger", address.Ledger),
 		))
 		addresses = append(addresses, address)
@@ -70,6 +74,12 @@ func WriteAddresses(path string, addresses []Address) error {
 	rows := [][]string{addressColumns}
 	for index, address := range addresses {
 		rows = append(rows, []string{strconv.Itoa(index), address.Peer, address.API, address.Region, address.Ledger})
+	}
+	if slices.ContainsFunc(addresses, func(address Address) bool { return address.Standby != "" }) { // Release 0.3 refuses the column.
+		rows[0] = append(slices.Clone(addressColumns), "standby")
+		for index, address := range addresses {
+			rows[index+1] = append(rows[index+1], address.Standby)
+		}
 	}
 	var text bytes.Buffer
 	if err := csv.NewWriter(&text).WriteAll(rows); err != nil {

@@ -348,3 +348,8 @@ func (n *Network) VerifyCheck(block *Block) error {
 	}
 	return n.VerifyCertificate(block.Check)
 }
+
+// CanVouch reports whether these relays have the stake for a Check certificate.
+func (n *Network) CanVouch(relays stake.Set) bool {
+	return stake.Weigh(n.Table, relays).Reaches(n.Threshold(Statement{Kind: Check, Electorate: n.Electorate}))
+}

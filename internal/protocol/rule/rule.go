@@ -127,3 +127,7 @@ const ALossHoldsBackDueTimes Rule = 5
 // LedgersNameBarredOperators has a ledger node tell its validator which operators may sign no restart. It goes by the versions
 // that their two builds support, and not by the chain's.
 const LedgersNameBarredOperators Rule = 5
+
+// TwinsShareTheWork has a ledger node on a machine of its own keep a pulse, and as a standby execute what its twin does, and pass desks
+// on to that. It too goes by the builds.
+const TwinsShareTheWork Rule = 5

@@ -143,6 +143,7 @@ type Engine struct {
 func Open(config Config, clock func() time.Time) (*Engine, error) {
 	e := &Engine{config: config, network: config.History.First(), alarm: newAlarm(), stale: true}
 	e.twins = Twins{seats: e, log: config.Log, versions: map[string]uint32{}}
+	e.twins.referee.random = rand.New(rand.NewChaCha8(e.seedFor("twins")))
 	e.introductions.random = rand.New(rand.NewChaCha8(e.seedFor("introductions")))
 	if err := e.open(clock); err != nil {
 		return nil, errors.Join(err, e.Close())

@@ -149,6 +149,7 @@ func (e *Engine) sendAfterSaves(now time.Time, notices ...link.Notice) {
 	e.afterSaves(now, func(time.Time) {
 		for _, notice := range notices {
 			to.Send(notice)
+			e.twins.share(notice)
 		}
 	})
 }

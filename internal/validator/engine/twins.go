@@ -9,23 +9,22 @@ import (
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/link"
 	"github.com/tidewater-clearing/tidewater/internal/machine/timer"
+	"github.com/tidewater-clearing/tidewater/internal/p2p/health"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
 // A relay may have two ledger nodes, either of which will do. Peers keep one link for each validator, and a relay has
-// one lane, so only one of the two is active. The other stands by: it has its ledger open, and fetches each final block
-// from the active one. It takes over when that one's link ends or falls silent, and for no other reason. It then has
-// only to dial its peers, and fetch a block or two. The ledger node that it has replaced starts afresh, and stands by.
-// An operator hands back by restarting the active one.
+// one lane, so only one of the two is active. The other stands by: it has its ledger open, is shown the same blocks, and
+// fetches their batches from the active one. It takes over when that one's link ends, or when the referee says so, and then has
+// only to dial its peers. The ledger node that it has replaced starts afresh, and stands by. Nothing is handed back: while the
+// first machine stands by, it passes desks' calls on.
 
-// Waits are counted in reviews, so a time in which the validator itself was frozen counts against nobody.
 const (
-	// Two ledger nodes are reviewed every reviewGap. A single one is only told every standingGap that its validator still runs.
+	// Ledger nodes on other machines are reviewed every reviewGap. A child is only told every standingGap that its validator still runs.
 	reviewGap, standingGap = 250 * time.Millisecond, time.Second
-	// longestSilence (3 s) is for how many reviews the active one may say nothing, though it has been pinged. It gets twice
-	// that beside a standby that is far behind.
-	longestSilence = 12
+	// keptWork is how many notices are kept for a standby that has yet to open. Those of the heights that are not final are far fewer.
+	keptWork = 64
 	// firstCalls (3 s) is for how many reviews a ledger node whose address is published takes only direct calls.
 	firstCalls = 12
 	// A standby is ready while its newest final block is at most readyLag older than its twin's. It can't catch up from
@@ -43,12 +42,9 @@ type Twin struct {
 	// Unpublished says that no peer knows its address.
 	Unpublished bool
 
-	// address is where it listens for other ledger nodes, once it has said so.
-	address string
-	// silentFor counts the reviews since it last spoke, and dialsFor those since it opened or was made active.
-	silentFor, dialsFor int
-	// finalAt is the time in its newest final block.
-	finalAt time.Time
+	// address and desks are where it listens for other ledger nodes and for desks, once it has said so.
+	address, desks string
+	conduct
 	// takesOver is set from when it is made active until it says that it is. What it says meanwhile is a standby's.
 	takesOver bool
 	// repairing is as in its last link.Progress. owesPong is for the pings that it gets while it stands by.
@@ -67,6 +63,8 @@ type seats interface {
 	hear(time.Time, ...link.Report)
 	Ping() (unanswered bool)
 	repeatStanding()
+	vouchesAlone() bool
+	outlook(time.Time) (ratified uint64, isInTouch bool)
 	isRelay() bool
 	proposedRelays() stake.Set
 	bars(epoch.Build) bool
@@ -75,6 +73,21 @@ type seats interface {
 }
 
 func (e *Engine) isRelay() bool { return e.roster.IsRelay(e.self) }
+
+// outlook returns the ratified height, and whether the validator has links to as many relays as its ledger node needs.
+func (e *Engine) outlook(now time.Time) (ratified uint64, isInTouch bool) {
+	linked := stake.SetOf(e.self)
+	for _, relay := range e.roster.Relays {
+		if !e.health.HeardAt(relay).IsZero() && e.health.State(relay, now) < health.Broken {
+			linked.Add(relay)
+		}
+	}
+	return e.core.Ratified, e.roster.Electorate(e.core.Electorate).CanVouch(linked)
+}
+
+func (e *Engine) vouchesAlone() bool {
+	return e.roster.Electorate(e.core.Electorate).CanVouch(stake.SetOf(e.self))
+}
 
 func (e *Engine) bars(build epoch.Build) bool {
 	return build.Name != "" && e.roster.Latest.Clears(e.self, build) == epoch.Barred
@@ -94,6 +107,10 @@ type Twins struct {
 	seats           seats
 	log             *slog.Logger
 	active, standby *Twin
+	referee         referee
+	// work is the last notices that share was given.
+	work   []link.Notice
+	copies secondCopies
 	// isPair is set once a standby is expected or has joined.
 	isPair bool
 	// reviewAt is zero while there is no ledger node.
@@ -143,7 +160,9 @@ func (t *Twins) Join(now time.Time, twin *Twin) {
 }
 
 func (t *Twins) activate(now time.Time, twin *Twin) {
-	t.active, t.reviewAt, twin.silentFor, twin.dialsFor = twin, now.Add(reviewGap), 0, 0
+	t.active, t.reviewAt = twin, now.Add(reviewGap)
+	t.referee.begin(twin)
+	t.copies = secondCopies{}
 	t.seats.attach(now, twin.LedgerLink)
 }
 
@@ -175,20 +194,37 @@ func (t *Twins) Leave(now time.Time, twin *Twin) {
 
 // Hear takes a ledger node's reports, and passes on those of the active one.
 func (t *Twins) Hear(now time.Time, twin *Twin, reports ...link.Report) {
-	twin.silentFor = 0
 	reports = slices.DeleteFunc(reports, func(report link.Report) bool {
+		twin.note(report)
 		switch report := report.(type) {
+		case link.Pulse:
+			return true
+		case link.Serving:
+			twin.desks = report.Address
+			t.referDesks()
+			return true
 		case link.Progress:
-			twin.finalAt, twin.repairing = time.UnixMilli(int64(report.Final.Time)), report.Repairing
+			twin.repairing = report.Repairing
 			twin.takesOver = twin.takesOver && !report.Fresh
 		case link.Build:
 			twin.build = report.Build
+		case link.Verdict:
+			if twin == t.standby {
+				t.copies.note(report)
+			} else if twin == t.active && !twin.takesOver && t.awaitsSecondCopy() {
+				return t.copies.holdBack(report)
+			}
 		case link.Pong:
 			twin.owesPong = false
 		case link.Listening:
 			t.versions[twin.Name], twin.dialsFor = twin.Version, 0
 			if twin.address = report.Address; twin == t.active {
 				t.introduce(now)
+			} else if twin == t.standby && twin.sharesWork() {
+				for _, notice := range t.work {
+					twin.Send(notice)
+				}
+				t.referDesks()
 			}
 			return true
 		}
@@ -201,27 +237,56 @@ func (t *Twins) Hear(now time.Time, twin *Twin, reports ...link.Report) {
 			}
 		}
 		t.seats.hear(now, reports...)
+	} else if due := t.copies.release(); len(due) > 0 {
+		t.seats.hear(now, due...)
 	}
 }
 
-// review runs at reviewAt, and replaces an active ledger node that has fallen silent.
+// awaitsSecondCopy reports whether a block's batches may be on no other machine than the active one, and the standby keeps up.
+func (t *Twins) awaitsSecondCopy() bool {
+	return t.standby.isOpen() && t.standby.sharesWork() && t.standby.executed+2 >= t.active.executed && t.seats.vouchesAlone()
+}
+
+// review runs at reviewAt, and replaces an active ledger node that is of no use.
 func (t *Twins) review(now time.Time) {
 	if !timer.HasPassed(t.reviewAt, now) {
 		return
 	}
 	t.seats.repeatStanding()
-	if !t.isPair {
+	if !t.isPair && !t.active.isOpen() {
 		t.reviewAt = now.Add(standingGap)
 		return
 	}
-	active := t.active
-	t.reviewAt, active.dialsFor = now.Add(reviewGap), active.dialsFor+1
-	// One that is opening its ledger answers no ping, so it gets as long as the standby has needed.
-	if active.silentFor++; !t.seats.Ping() || !active.isOpen() && !t.isStandbyWithin(mostLag) {
-		active.silentFor = 0
+	t.reviewAt = now.Add(reviewGap)
+	if t.copies.review(); len(t.copies.due) > 0 {
+		t.seats.hear(now, t.copies.release()...)
 	}
-	if t.pingStandby() && (active.silentFor >= 2*longestSilence || active.silentFor >= longestSilence && t.isStandbyWithin(mostLag)) {
-		t.Leave(now, active)
+	seen := look{active: t.active, standby: t.standby, activeOwes: t.seats.Ping(), standbyOwes: !t.pingStandby()}
+	seen.ratified, seen.isInTouch = t.seats.outlook(now)
+	if reason := t.referee.review(seen); reason != "" {
+		t.log.Warn("the active ledger node must give way", "at", t.active.Name, "since_it_is", reason)
+		t.Leave(now, t.active)
+	}
+}
+
+// share shows the standby a notice that the active ledger node has been sent, if it is about a block.
+func (t *Twins) share(notice link.Notice) {
+	switch notice.(type) {
+	case link.Validated, link.Certified, link.Check:
+		if !t.isPair {
+			return
+		}
+		t.work = append(t.work[max(0, len(t.work)+1-keptWork):], notice)
+		if t.standby.isOpen() && t.standby.sharesWork() {
+			t.standby.Send(notice)
+		}
+	}
+}
+
+// referDesks tells a first machine that stands by where desks are served.
+func (t *Twins) referDesks() {
+	if s := t.standby; s.isOpen() && s.sharesWork() && !s.Unpublished && t.active.desks != "" {
+		s.Send(link.Serving{Address: t.active.desks})
 	}
 }
 
@@ -235,15 +300,13 @@ func (t *Twins) pingStandby() bool {
 	return true
 }
 
-func (t *Twins) isStandbyWithin(lag time.Duration) bool {
-	return t.standby.isOpen() && t.active.finalAt.Sub(t.standby.finalAt) <= lag
-}
-
 // TwinsStatus is how a validator's ledger nodes stand.
 type TwinsStatus struct {
+	// Vacant means that none is linked.
+	Vacant bool
 	// Ready means that a second one could take over now, and vouch. On an archive it has the whole history too.
 	Ready bool
-	// OnStandby means that the active one is at an address that neither desks nor peers know.
+	// OnStandby means that the active one is at an address that is not published.
 	OnStandby bool
 	// Passage is where peers' calls to the validator are to be passed on, or empty. A ledger node that they know first
 	// gets some time to make its links directly, since a link keeps its route.
@@ -252,16 +315,16 @@ type TwinsStatus struct {
 
 func (t *Twins) status() (s TwinsStatus) {
 	if t.active == nil {
-		return s
+		return TwinsStatus{Vacant: true}
 	}
-	s.Ready, s.OnStandby = t.isStandbyWithin(readyLag) && !t.standby.repairing && !t.seats.bars(t.standby.build), t.active.Unpublished
+	s.Ready, s.OnStandby = look{active: t.active, standby: t.standby}.isStandbyWithin(readyLag) && !t.standby.repairing && !t.seats.bars(t.standby.build), t.active.Unpublished
 	if t.isPair && (t.active.Unpublished || t.active.dialsFor >= firstCalls) {
 		s.Passage = t.active.address
 	}
 	return s
 }
 
-// attachStandby has a second ledger node follow the one at an address. It is told only who is who, and how far the chain is.
+// attachStandby has a second ledger node follow the one at an address. It is told who is who, and how far the chain is.
 func (e *Engine) attachStandby(now time.Time, to LedgerLink, follows string) {
 	standby := &ledgerNode{LedgerLink: to, follows: follows}
 	e.standby = standby

@@ -2,14 +2,15 @@ package engine
 
 import (
 	"log/slog"
+	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/link"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/rule"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
-	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 type namedLink struct {
@@ -28,9 +29,12 @@ type testTwins struct {
 	attached, follows                string
 	heard                            []link.Report
 	unanswered, standbyHangs, isLeaf bool
+	isOutOfTouch, isAlone            bool
 }
 
 func (t *testTwins) repeatStanding()                                         {}
+func (t *testTwins) outlook(time.Time) (uint64, bool)                        { return 1000, !t.isOutOfTouch }
+func (t *testTwins) vouchesAlone() bool                                      { return t.isAlone }
 func (t *testTwins) bars(epoch.Build) bool                                   { return false }
 func (t *testTwins) proposedRelays() stake.Set                               { return t.proposed }
 func (t *testTwins) isRelay() bool                                           { return !t.isLeaf }
@@ -48,6 +52,7 @@ func progress(height uint64, fresh bool) link.Progress {
 func twinsAt(first, second uint64) *testTwins {
 	t := &testTwins{first: &Twin{LedgerLink: namedLink{name: "first"}}, second: &Twin{LedgerLink: namedLink{name: "second"}}}
 	t.twins = &Twins{seats: t, log: slog.New(slog.DiscardHandler), versions: map[string]uint32{}}
+	t.twins.referee.random = rand.New(rand.NewPCG(1, 2))
 	t.first.Name = "first"
 	t.twins.Join(t.now, t.first)
 	t.twins.Join(t.now, t.second)
@@ -187,9 +192,6 @@ func TestAnArchivesStandbyIsReadyOnlyWithTheHistory(t *testing.T) {
 }
 
 func TestAHungRemoteLedgerNodeIsGivenUpThoughItHasNoStandby(t *testing.T) {
-	if openbug.Fails(t, 682, "it still counts as linked") {
-		return
-	}
 	pair := twinsAt(10, 10)
 	pair.twins.Leave(pair.now, pair.second)
 	pair.unanswered = true
@@ -209,11 +211,8 @@ func TestBesideALedgerNodeOfAnOlderBuildOnlyTheValidatorsLinksCount(t *testing.T
 	}
 }
 
-// Either ledger node needs 5 s for the block, and answers no ping meanwhile. A standby executes only final blocks, so it answers.
+// Either ledger node needs 5 s for the block, and answers no ping meanwhile. A standby of release 0.3 executes only final blocks, so it answers.
 func TestTwinsGetThroughABlockThatIsSlowOnBoth(t *testing.T) {
-	if openbug.Fails(t, 1516, "after [0-9]+ takeovers the block is not executed") {
-		return
-	}
 	pair, takeovers := twinsAt(10, 10), 0
 	pair.unanswered = true
 	for worked := time.Duration(0); worked < 5*time.Second; worked += reviewGap {
@@ -227,5 +226,91 @@ func TestTwinsGetThroughABlockThatIsSlowOnBoth(t *testing.T) {
 		afresh := &Twin{LedgerLink: active.LedgerLink}
 		pair.twins.Join(pair.now, afresh)
 		pair.twins.Hear(pair.now, afresh, progress(10, true), link.Listening{Address: "afresh:1"})
+	}
+}
+
+// sharingAt returns twins that keep a pulse and share the work, which have executed these heights.
+func sharingAt(first, second uint64) *testTwins {
+	pair := twinsAt(first, second)
+	for twin, height := range map[*Twin]uint64{pair.first: first, pair.second: second} {
+		twin.Version = uint32(rule.TwinsShareTheWork)
+		pair.twins.Hear(pair.now, twin, link.Executed{Height: height})
+	}
+	pair.first.dialsFor = firstLinks
+	return pair
+}
+
+// lasts returns for how long the active one stays so, up to an hour, if it sends this pulse.
+func (t *testTwins) lasts(pulse link.Pulse) (length time.Duration) {
+	for active := t.twins.active; t.twins.active == active && length < time.Hour; length += reviewGap {
+		t.twins.Hear(t.now, active, pulse)
+		t.play(reviewGap)
+	}
+	return length
+}
+
+func TestWhenALedgerNodeThatKeepsItsPulseIsReplaced(t *testing.T) {
+	for name, c := range map[string]struct {
+		first, second                          uint64
+		isBusy, isStandbyBusy, isValidatorsCut bool
+		pulse                                  link.Pulse
+		want                                   time.Duration
+	}{
+		"nothing to do":                     {first: 100, second: 100, pulse: link.Pulse{HearsNobody: true}, want: time.Hour},
+		"a block that is slow on both":      {first: 100, second: 100, isBusy: true, isStandbyBusy: true, want: time.Hour},
+		"work that only the standby does":   {first: 100, second: 100, isBusy: true, want: silence},
+		"a standby that has not got there":  {first: 100, second: 95, isBusy: true, want: 10 * time.Second},
+		"a standby that is ahead":           {first: 90, second: 100, want: silence + reviewGap},
+		"no peer answers":                   {first: 100, second: 100, pulse: link.Pulse{Lacks: true, HearsNobody: true}, want: 2 * time.Second},
+		"nor does any answer its validator": {first: 100, second: 100, isValidatorsCut: true, pulse: link.Pulse{Lacks: true, HearsNobody: true}, want: time.Hour},
+		"a line too narrow for batches":     {first: 100, second: 100, pulse: link.Pulse{Lacks: true}, want: 10 * time.Second},
+	} {
+		pair := sharingAt(c.first, c.second)
+		pair.unanswered, pair.standbyHangs, pair.isOutOfTouch = c.isBusy, c.isStandbyBusy, c.isValidatorsCut
+		if got := pair.lasts(c.pulse); got != c.want {
+			t.Errorf("%s: it lasts %v, and not %v", name, got, c.want)
+		}
+	}
+}
+
+func TestALedgerNodeThatIsCutOffIsReplacedHoweverFarBehindEitherIs(t *testing.T) {
+	for _, heights := range [][2]uint64{{100, 100}, {100, 0}, {0, 0}} {
+		pair, report := twinsAt(heights[0], heights[1]), progress(heights[0], false)
+		report.Isolated = true
+		if pair.twins.Hear(pair.now, pair.first, report); pair.play(firstLinks*reviewGap) != "second" {
+			t.Errorf("at heights %v it stays", heights)
+		}
+	}
+}
+
+func TestATakeoverIsAsQuickAfterALongStall(t *testing.T) {
+	pair, cut := sharingAt(10, 10), link.Pulse{Lacks: true, HearsNobody: true}
+	for range 100 {
+		last := pair.twins.active
+		if got := pair.lasts(cut); got > 12*time.Second {
+			t.Fatalf("a try lasts %v", got)
+		}
+		afresh := &Twin{LedgerLink: last.LedgerLink, Version: last.Version}
+		pair.twins.Join(pair.now, afresh)
+		pair.twins.Hear(pair.now, afresh, progress(10, true), link.Listening{Address: "afresh:1"})
+		pair.twins.Hear(pair.now, pair.twins.active, progress(10, true))
+	}
+	if pair.play(triesKept * reviewGap); pair.lasts(cut) != 2*time.Second {
+		t.Error("the stall is not forgotten")
+	}
+}
+
+func TestARelayThatVouchesAloneWaitsALittleForItsStandbysCopy(t *testing.T) {
+	pair, fit := sharingAt(10, 10), link.Verdict{Candidate: chain.Hash{1}, Fit: true}
+	pair.isAlone = true
+	if pair.twins.Hear(pair.now, pair.first, fit); len(pair.heard) > 0 {
+		t.Error("it doesn't wait")
+	}
+	if pair.twins.Hear(pair.now, pair.second, fit); len(pair.heard) != 1 {
+		t.Error("it waits though the standby has the batches")
+	}
+	pair.twins.Hear(pair.now, pair.first, link.Verdict{Candidate: chain.Hash{2}, Fit: true})
+	if pair.play(longestCopy * reviewGap); len(pair.heard) != 1 {
+		t.Error("it waits for long")
 	}
 }

@@ -17,25 +17,25 @@ function rowsOf(addresses: string): string[][] {
   }
 }
 
-/** listedNodes gives each validator's URL by its number, from the text of addresses.csv. */
-export function listedNodes(addresses: string): Map<number, string> {
+/** listedNodes gives each validator's URL by its number, from the text of addresses.csv, or that of its standby. */
+export function listedNodes(addresses: string, which: "api" | "standby" = "api"): Map<number, string> {
   const [columns = [], ...rows] = rowsOf(addresses);
-  const [validator, api] = ["validator", "api"].map((name) => columns.findIndex((column) => column.toLowerCase() === name));
+  const [validator, api, url] = ["validator", "api", which].map((name) => columns.findIndex((column) => column.toLowerCase() === name));
   check(validator >= 0 && api >= 0, "the list of addresses needs the columns validator and api");
-  return new Map(rows.filter((row) => row[api]).map((row) => [Number(row[validator]), withoutSlash(row[api])]));
+  return new Map(rows.filter((row) => row[url]).map((row) => [Number(row[validator]), withoutSlash(row[url])]));
 }
 
 /**
  * relayNodes gives the URLs of a table's relays, such as the genesis's. An address that one has published on
  * the chain takes the place of that in the text of addresses.csv. The order is random, so that desks spread over them,
- * and drawn by stake, so that an attacker gains nothing by splitting its stake among many relays.
+ * and drawn by stake, so that an attacker gains nothing by splitting its stake among many relays. Their standbys come last.
  */
 export function relayNodes(table: Table, addresses: string): string[] {
-  const listed = listedNodes(addresses);
-  return table.relays
-    .map((relay) => ({ url: nodeOf(table, listed, relay), place: -Math.log(1 - Math.random()) / Number(table.validators[relay].stake) }))
-    .sort((a, b) => a.place - b.place)
-    .flatMap(({ url }) => url ?? []);
+  const [listed, standbys] = [listedNodes(addresses), listedNodes(addresses, "standby")];
+  const drawn = table.relays
+    .map((relay) => ({ relay, place: -Math.log(1 - Math.random()) / Number(table.validators[relay].stake) }))
+    .sort((a, b) => a.place - b.place);
+  return [...drawn.flatMap(({ relay }) => nodeOf(table, listed, relay) ?? []), ...drawn.flatMap(({ relay }) => standbys.get(relay) ?? [])];
 }
 
 /** nodeOf gives one validator's URL, if it has any. */

@@ -105,6 +105,7 @@ export class Nodes {
   private readonly addresses?: string;
   private linedUpFor = -1;
   private readonly listed = new Map<number, string>();
+  private readonly standbys = new Map<number, string>();
   private readonly numbers = new Map<string, number>();
   private readonly nameless = new Set<string>();
   private batchers = new Set<string | undefined>();
@@ -120,7 +121,7 @@ export class Nodes {
     this.stopped = verifier.history.stopped;
     this.stopped.throwIfAborted();
     if (Array.isArray(nodes)) for (const each of nodes) this.add(each);
-    else [this.addresses, this.listed] = [nodes.addresses, listedNodes(nodes.addresses)];
+    else [this.addresses, this.listed, this.standbys] = [nodes.addresses, listedNodes(nodes.addresses), listedNodes(nodes.addresses, "standby")];
     this.followers.lineUp(this.line);
     this.followTable();
     check(this.line.length > 0, "a client needs at least one node");
@@ -129,7 +130,7 @@ export class Nodes {
     const bounded: Post = (url, body, signal, ...rest) => unlessAborted(post(url, body, signal, ...rest), signal);
     this.post = Object.assign(bounded, { stream: boundedStream(post.stream ?? fetchStream) });
     const named = new Map(Array.isArray(nodes) ? Array.from(this.numbers, ([node, number]) => [number, node]) : []);
-    this.trust = new Trust(own.map(withoutSlash), () => verifier.history.latest, (table, validator) => named.get(validator) ?? nodeOf(table, this.listed, validator));
+    this.trust = new Trust(own.map(withoutSlash), () => verifier.history.latest, (table, validator) => named.get(validator) ?? nodeOf(table, this.listed, validator), this.standbys);
     verifier.history.isDenied = (...question) => this.isDenied(...question);
     this.patienceMs = patienceMs ?? verifier.history.latest.parameters.block_interval_ms + decisionMs;
     this.sendingPatienceMs = patienceMs ?? Math.max(this.patienceMs, usualGapMs + decisionMs);
@@ -149,6 +150,7 @@ export class Nodes {
     const relays = relayNodes(table, this.addresses);
     this.linedUpFor = table.epoch;
     if (relays.length === 0) return;
+    for (const [relay, standby] of this.standbys) this.numbers.set(standby, relay);
     for (const relay of table.relays) this.numbers.set(nodeOf(table, this.listed, relay) ?? "", relay);
     this.line.splice(0, Infinity, ...new Set([...this.line.filter((node) => relays.includes(node)), ...relays]));
     this.followers.lineUp(relays);

@@ -22,6 +22,7 @@ export class Trust {
     private readonly table: () => Table,
     /** urlOf gives the address at which a validator serves desks, if that is known. */
     private readonly urlOf: (table: Table, validator: number) => string | undefined,
+    private readonly standbys = new Map<number, string>(),
   ) {}
 
   includesOwn(speakers: Speaker[]): boolean {
@@ -53,7 +54,7 @@ export class Trust {
     if (this.relaysOfTables.has(table)) return this.relaysOfTables.get(table)!;
     const named = new Map<string, number[]>();
     for (const relay of table.relays) {
-      for (const name of [toHex(table.validators[relay].networkKey), this.urlOf(table, relay)]) {
+      for (const name of [toHex(table.validators[relay].networkKey), this.urlOf(table, relay), this.standbys.get(relay)]) {
         if (name !== undefined) named.set(name, [...(named.get(name) ?? []), relay]);
       }
     }

@@ -4,18 +4,22 @@ import (
 	"context"
 	"net"
 	"net/http"
+	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/devnet"
 	"github.com/tidewater-clearing/tidewater/internal/node"
+	"github.com/tidewater-clearing/tidewater/internal/node/config"
 	"github.com/tidewater-clearing/tidewater/internal/p2p/peer"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/testkit"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
-	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 // isConfirmedInTime gives a transfer the 10 s that are promised.
@@ -29,9 +33,6 @@ func (n *network) isConfirmedInTime(ref string) bool {
 // Both machines return just after the validator has dialled the first in vain for the fifth time, and rests for 1.6 s.
 func TestADeskIsServedAfterAPowerCutOfAValidatorAndBothItsLedgerNodes(t *testing.T) {
 	testkit.Slow(t)
-	if openbug.MayFail(t, 1515, "no receipt comes, and on_standby is 1") {
-		return
-	}
 	n := startNetwork(t, 1)
 	v := n.validators[0]
 	v.stop()
@@ -52,6 +53,46 @@ func TestADeskIsServedAfterAPowerCutOfAValidatorAndBothItsLedgerNodes(t *testing
 	}
 }
 
+// The standby is back first, and stays the active one. The desk knows only the first machine.
+func TestAFirstMachineThatStandsByPassesDesksOn(t *testing.T) {
+	testkit.Slow(t)
+	n := startNetwork(t, 1)
+	v := n.validators[0]
+	v.stop()
+	first := v.moveLedgerNode()
+	v.addStandby(first)
+	first.stop()
+	v.start()
+	v.awaitMetric("on_standby")
+	first.run(node.ServeLedgerNodes)
+	if n.transfer("passed on"); v.metric("on_standby") != "1" {
+		t.Error("the first machine has taken over")
+	}
+}
+
+func TestADeskFindsTheStandbyOfAFirstMachineThatIsGone(t *testing.T) {
+	testkit.Slow(t)
+	n := startNetwork(t, 1)
+	v := n.validators[0]
+	v.stop()
+	first := v.moveLedgerNode()
+	standby := v.addStandby(first)
+	first.stop()
+	standby.stop()
+	free := must.Get(net.Listen("tcp", "127.0.0.1:0"))
+	standby.home.Listen.API = free.Addr().String()
+	n.check(free.Close())
+	standby.run(node.ServeLedgerNodes)
+	v.start()
+	listed, path := slices.Clone(n.cluster.Addresses), filepath.Join(t.TempDir(), "addresses.csv")
+	listed[0].Standby = "https://" + standby.home.Listen.API
+	n.check(config.WriteAddresses(path, listed))
+	known := devnet.Network{Genesis: n.cluster.Genesis, Addresses: must.Get(config.ReadAddresses(path))}
+	n.client = must.Get(client.New(client.Options{Genesis: known.Genesis, Nodes: known.Nodes([]int{0})}))
+	defer n.client.Close()
+	n.transfer("at the standby")
+}
+
 // A ledgerCut loses all that passes between two ledger nodes while it is set. Their validators still hear each other.
 type ledgerCut struct{ atomic.Bool }
 
@@ -69,9 +110,6 @@ func (c *ledgerCut) Outgoing(to stake.Index, channel peer.Channel, payload []byt
 // Every Check needs both relays that are left. The cut is only around the first machine, so it ends with any takeover.
 func TestAStandbyTakesOverFromALedgerNodeThatIsCutOffFromItsPeers(t *testing.T) {
 	testkit.Slow(t)
-	if openbug.MayFail(t, 1517, "no receipt came until the first machine was stopped") {
-		return
-	}
 	n := startNetworkOf(t, []uint64{35, 35, 30}, func(*genesis.Parameters) {})
 	v, other, cut := n.validators[0], n.validators[1], new(ledgerCut)
 	v.stop()
@@ -103,9 +141,6 @@ func TestAStandbyTakesOverFromALedgerNodeThatIsCutOffFromItsPeers(t *testing.T) 
 // An install waits for that answer from each machine in turn.
 func TestAStandbyThatIsReadySaysThatItIsHealthy(t *testing.T) {
 	testkit.Slow(t)
-	if openbug.MayFail(t, 1523, "a ready standby answers 503") {
-		return
-	}
 	n := startNetwork(t, 1)
 	v := n.validators[0]
 	v.stop()

@@ -1,0 +1,176 @@
+package engine
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/link"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/rule"
+)
+
+// A standby is given the same blocks as the active ledger node, so a block that is slow is slow on both, and changes nothing.
+// The active one gives way only when it is of no use:
+//
+//	silent    its loop has said nothing, though that answers during any block
+//	outdone   the standby has finished work that it has not
+//	cut off   it reaches too few peers, though its validator does
+//	stuck     it has got nowhere for as long as a transfer may wait, and nothing shows why
+//
+// The last two are tries, since only being active can show whether a machine reaches its peers: two standbys may need each
+// other. So their waits grow. With no standby, one that hangs for long loses its link, and so starts afresh. See journal/twins.md.
+
+// Waits are counted in reviews, so a time in which the validator itself was frozen counts against nobody.
+const (
+	// longestSilence (3 s) is for how many reviews the active one may be silent or outdone. It gets twice that beside a
+	// standby that is far behind.
+	longestSilence = 12
+	// longestCut (2 s) is the same for being cut off, once it has had firstLinks (4 s) to make its calls. After a try that
+	// has not helped, up to longestRetry (8 s) is added at random, or relays that need each other would keep changing in step.
+	longestCut, firstLinks, longestRetry = 8, 16, 32
+	// triesKept (10 s) is for how long the active one must be in touch before that is forgotten.
+	triesKept = 40
+	// longestStuck (10 s) is the same for being stuck. It doubles with each try at one height, up to mostDoublings times.
+	longestStuck, mostDoublings = 40, 6
+	// longestHang (50 s) takes its place if there is no standby. The ledger node may only be slow, and would have to begin again.
+	longestHang = 200
+)
+
+// conduct is what a validator has seen of one ledger node's work.
+type conduct struct {
+	// finalAt is the time in its newest final block, and executed the highest height that it has results for.
+	finalAt  time.Time
+	executed uint64
+	pulse    link.Pulse
+	isolated bool
+	// silentFor counts the reviews since it last said anything, and cutFor those since it was in touch with its peers.
+	silentFor, cutFor int
+	// hungFor counts those in which it has got nowhere with its jobs. stuckFor counts them, and those in which it has lacked batches,
+	// beside a standby that is idle. outdoneFor counts the former beside one that is idle, and has got as far.
+	hungFor, stuckFor, outdoneFor int
+	// dialsFor counts those since it opened or was made active.
+	dialsFor int
+}
+
+func (c *conduct) note(report link.Report) {
+	c.silentFor = 0
+	switch report := report.(type) {
+	case link.Pulse:
+		c.pulse = report
+	case link.Progress:
+		c.finalAt, c.isolated = time.UnixMilli(int64(report.Final.Time)), report.Isolated
+	case link.Executed:
+		c.executed, c.hungFor, c.stuckFor, c.outdoneFor = max(c.executed, report.Height), 0, 0, 0
+	case link.Verdict, link.Selection:
+		c.hungFor, c.stuckFor, c.outdoneFor = 0, 0, 0
+	}
+}
+
+func (t *Twin) sharesWork() bool { return rule.TwinsShareTheWork.HoldsIn(t.Version) }
+
+// A look is how things stand at one review.
+type look struct {
+	active, standby *Twin
+	// activeOwes and standbyOwes say that the last ping is unanswered. The second is also set if no standby is open.
+	activeOwes, standbyOwes bool
+	// isInTouch says that the validator has links to as many relays as its ledger node needs.
+	isInTouch bool
+	ratified  uint64
+}
+
+func (l look) isStandbyWithin(lag time.Duration) bool {
+	return l.standby.isOpen() && l.active.finalAt.Sub(l.standby.finalAt) <= lag
+}
+
+// A referee decides when the standby takes over.
+type referee struct {
+	random *rand.Rand
+	// lead is a ratified height that the standby has executed and the active one has not, and leadFor counts the reviews since.
+	lead    uint64
+	leadFor int
+	// labour counts the reviews for which the standby has been at work, since the active one last had nothing left to do.
+	labour int
+	// extraCut is what is added to longestCut, and inTouchFor counts the reviews since the active one was last cut off.
+	extraCut, inTouchFor int
+	// tries counts the takeovers that nothing bore out, of ledger nodes that had got no further than triedAt.
+	tries   int
+	triedAt uint64
+}
+
+// review returns why the active ledger node is to give way, or "".
+func (r *referee) review(l look) (reason string) {
+	r.count(l)
+	active, silence, outdone := l.active, longestSilence, max(longestSilence, r.labour)
+	if !l.isStandbyWithin(mostLag) {
+		silence *= 2
+	}
+	if active.executed > r.triedAt {
+		r.tries = 0
+	}
+	doublings := min(r.tries, mostDoublings)
+	if !active.sharesWork() { // Its build has no pulse, so a slow block looks like silence.
+		silence <<= doublings
+	}
+	switch {
+	case !l.standby.isOpen() && active.hungFor >= longestHang<<doublings:
+		reason = r.try(active, "hung")
+	case l.standbyOwes:
+	case active.silentFor >= silence:
+		if reason = "silent"; !active.sharesWork() {
+			r.try(active, reason)
+		}
+	case r.leadFor >= outdone, active.outdoneFor >= outdone:
+		reason = "outdone"
+	case active.cutFor >= longestCut+r.extraCut && active.dialsFor >= firstLinks+r.extraCut:
+		reason, r.extraCut = "cut off", r.random.IntN(longestRetry)
+	case active.stuckFor >= longestStuck<<doublings:
+		reason = r.try(active, "stuck")
+	}
+	return reason
+}
+
+// try notes a change that nothing bears out. Its successor may get a height further, and meet the same slow block.
+func (r *referee) try(active *Twin, reason string) string {
+	r.tries, r.triedAt = r.tries+1, max(r.triedAt, active.executed+1)
+	return reason
+}
+
+func (r *referee) count(l look) {
+	active := l.active
+	active.dialsFor++
+	// One that is opening its ledger answers no ping, so it gets as long as the standby has needed.
+	active.silentFor = counted(active.silentFor, l.activeOwes && (active.isOpen() || l.isStandbyWithin(mostLag)))
+	if !active.isOpen() {
+		return
+	}
+	if !l.activeOwes {
+		r.labour = 0
+	} else if l.standbyOwes && l.standby.isOpen() {
+		r.labour++
+	}
+	active.hungFor = counted(active.hungFor, l.activeOwes)
+	active.outdoneFor = counted(active.outdoneFor, l.activeOwes && !l.standbyOwes && l.standby.sharesWork() && l.standby.executed >= active.executed)
+	active.stuckFor = counted(active.stuckFor, !l.standbyOwes && active.sharesWork() && (l.activeOwes || active.pulse.Lacks && l.isInTouch))
+	isCutOff := active.isolated || active.pulse.Lacks && active.pulse.HearsNobody
+	active.cutFor = counted(active.cutFor, isCutOff && l.isInTouch)
+	if r.inTouchFor = counted(r.inTouchFor, !isCutOff); r.inTouchFor >= triesKept {
+		r.extraCut = 0
+	}
+	r.leadFor = counted(r.leadFor, l.standby.isOpen() && active.executed < r.lead)
+	if r.leadFor == 0 && l.standby.isOpen() {
+		r.lead = min(l.standby.executed, l.ratified)
+	}
+}
+
+// begin starts the counts afresh for a ledger node that has become the active one.
+func (r *referee) begin(active *Twin) {
+	r.lead, r.leadFor, r.labour, r.inTouchFor = 0, 0, 0, 0
+	active.conduct = conduct{finalAt: active.finalAt, executed: active.executed}
+}
+
+// counted returns one more review while something holds, and otherwise none.
+func counted(reviews int, holds bool) int {
+	if holds {
+		return reviews + 1
+	}
+	return 0
+}
