@@ -25,7 +25,7 @@ groups:
         expr: tidewater_on_standby == 1
         for: 1m
         labels: {severity: page}
-        annotations: {summary: "{{ $labels.instance }} runs on its standby, which desks don't know. Mend the first machine, and hand back."}
+        annotations: {summary: "{{ $labels.instance }} runs on its standby. See why in its log, and mend the first machine."}
 
       - alert: TidewaterNoStandby
         expr: tidewater_standby_expected == 1 and tidewater_standby_ready == 0

@@ -53,7 +53,17 @@ func TestADeskIsServedAfterAPowerCutOfAValidatorAndBothItsLedgerNodes(t *testing
 	}
 }
 
-// The standby is back first, and stays the active one. The desk knows only the first machine.
+// loseFirstMachine starts a validator that is the whole network, and stops its first machine once the standby keeps up.
+func (v *validator) loseFirstMachine(first *validator) {
+	v.start()
+	v.transfer("before")
+	v.awaitStandby()
+	v.transfer("on both")
+	first.stop()
+	v.awaitMetric("on_standby")
+}
+
+// The desk knows only the first machine.
 func TestAFirstMachineThatStandsByPassesDesksOn(t *testing.T) {
 	testkit.Slow(t)
 	n := startNetwork(t, 1)
@@ -61,9 +71,7 @@ func TestAFirstMachineThatStandsByPassesDesksOn(t *testing.T) {
 	v.stop()
 	first := v.moveLedgerNode()
 	v.addStandby(first)
-	first.stop()
-	v.start()
-	v.awaitMetric("on_standby")
+	v.loseFirstMachine(first)
 	first.run(node.ServeLedgerNodes)
 	if n.transfer("passed on"); v.metric("on_standby") != "1" {
 		t.Error("the first machine has taken over")
@@ -77,13 +85,12 @@ func TestADeskFindsTheStandbyOfAFirstMachineThatIsGone(t *testing.T) {
 	v.stop()
 	first := v.moveLedgerNode()
 	standby := v.addStandby(first)
-	first.stop()
 	standby.stop()
 	free := must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	standby.home.Listen.API = free.Addr().String()
 	n.check(free.Close())
 	standby.run(node.ServeLedgerNodes)
-	v.start()
+	v.loseFirstMachine(first)
 	listed, path := slices.Clone(n.cluster.Addresses), filepath.Join(t.TempDir(), "addresses.csv")
 	listed[0].Standby = "https://" + standby.home.Listen.API
 	n.check(config.WriteAddresses(path, listed))

@@ -1033,8 +1033,8 @@ var mutants = []mutant{
 		`Final: max(final.Height, o.target)`, `Final: final.Height`, []string{observer}},
 	{"out of touch: a search that was cut short shows a lie", observer + "/fork.go",
 		`if errors.Is(ctx.Err(), context.DeadlineExceeded) {`, `if false {`, []string{observer}},
-	{"out of touch: a silent ledger node stays active", engine + "/twins.go",
-		`active.silentFor++; `, ``, []string{engine}},
+	{"out of touch: a silent ledger node stays active", engine + "/takeover.go",
+		`case active.silentFor >= silence:`, `case false:`, []string{engine}},
 	{"out of touch: a version starts without a ledger node", engine + "/twins.go",
 		`genesis.OldestVersion) < version`, `genesis.OldestVersion)+1 < version`, []string{engine}},
 }
