@@ -53,3 +53,29 @@ All of the above has been deleted. The rule guessed, from small probes, whether 
 **What failed.** The first run of the case `standbys` had 8 rows late, by up to 0.8 s. Standbys froze just as their first machines woke, 14 s behind, and a twin that is behind waited 6 s to take over. It can fetch only from the silent one, so that wait bought nothing. It now applies only from a minute behind. The same scene gave the untraced wait of 25 s in [the last check](last-check.md).
 
 **What it gives up.** A ledger node that is cut off from its peers, or only slow, stays active (bugs 532 and 616 come back as a stated limit). Its relay reports `stalled`, and a restart changes places. And if every relay had a standby, and every first machine failed once, desks would have nobody to call until an operator acted.
+
+## Third design: shared work
+
+Silence alone was wrong both ways. A slow block looked like silence (bug 1516), and a machine that was cut off did not (bug 1517). Desks could not reach a standby (bug 1515).
+
+This time the simulator got twins first: `internal/lab/sim/twins.go`. Its two properties failed within the first 25 and 35 seeds, ten times each. One plays each seed with and without standbys, through passing kills, pauses, hangs, cuts, slow blocks and power cuts. The other gives one twin of each relay a fault for good.
+
+**The standby does the same work.** Its validator shows it each block, certificate and candidate. It gets the batches from its twin, checks and executes them. So a slow block makes both late with their pings, and a takeover finds the results ready. The active one also answers each `Standing` with a pulse, from its loop. The rule is in `engine/takeover.go`, and [the manual](../docs/operating.md#a-standby) has its table.
+
+**A cut can only be tried.** We wanted evidence for that too, and there is none to be had. If two relays need each other and both first machines are cut off, neither standby can reach an active ledger node until one has taken over (bug 637). So one that is cut off gives way if its own validator has the links that it lacks. The try costs little, since that twin is of no use meanwhile, the standby is warm, and desks reach either. Those three were missing from the first design. Later tries wait for a random time, or two relays would change in step for ever.
+
+**Desks reach either.** The first machine passes their connections on, which serves released desks too. For a first machine that is down, `addresses.csv` may have a column `standby`.
+
+| What failed | |
+|---|---|
+| Asking whether the validator is stalled for want of ledger nodes | That flag drops for many seconds in an emergency, so tries stopped. It now goes by its own links |
+| Letting the standby fetch after the vouching | In a network of one relay, the first machine died with the only copy of a ratified block. A relay that can vouch alone now waits up to 0.5 s for its standby's copy |
+| Striking for good while standbys were still down | Three seeds in 1,000 lost every copy of a final block. No twin can work then, so that property first lets both catch up |
+
+| Not chosen | Why not |
+|---|---|
+| Excuse a ledger node that is using its processor | Desks' traffic would hide a hung disk, and a block can be slow on the disk too |
+| Pass desks on at the validator | It would put them on the machine with the vote key |
+| Publish the standby's address in the table | It changes signed bytes |
+
+**Costs.** A standby needs its twin's cores, and up to 16 MB/s of that one's line. While others' ledger nodes are out, twins change places every 4 to 12 s. A desk that knows only a first machine which is down can't use that relay. The link has two new messages, which are used only if both builds support version 5.

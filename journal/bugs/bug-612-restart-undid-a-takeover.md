@@ -10,4 +10,6 @@
 
 **Cost.** Remote ledger nodes that return together make their links at once.
 
+**It came back** as [bug 1517](bug-1517-the-chain-stalls-beside-a-ready-standby.md), and is mended by [the third design](../twins.md#third-design-shared-work).
+
 **Test.** `TestALedgerNodeThatIsCutOffIsReplacedHoweverFarBehindEitherIs`

@@ -8,4 +8,6 @@
 
 **Cost.** After a partition of over 5 s, links are dialled again, where they used to outlast one of 15 s. A partition of 9 s then left relays on their standbys, until twins got [a new rule](../twins.md).
 
-**Test.** `TestALinkIsDownOnceNotEvenThePeersKernelAnswers`
+**It came back** as [bug 1517](bug-1517-the-chain-stalls-beside-a-ready-standby.md), and is mended by [the third design](../twins.md#third-design-shared-work). A ledger node that lacks batches and hears nobody now counts as cut off, though its links seem up.
+
+**Tests.** `TestALinkIsDownOnceNotEvenThePeersKernelAnswers`, `TestRowsAreOnTimeThoughNeededFirstMachinesStillAnswerTheirValidators`

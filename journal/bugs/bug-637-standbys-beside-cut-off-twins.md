@@ -10,4 +10,6 @@
 
 **Fix and cost.** The choice between twins has [a new rule](../twins.md).
 
-**Tests.** `TestTheFitterTwinBecomesActiveAndStaysSo`, `TestAFirstMachineTakesOverAgainOnceItIsWell`
+**It came back** as [bug 1517](bug-1517-the-chain-stalls-beside-a-ready-standby.md), and is mended by [the third design](../twins.md#third-design-shared-work).
+
+**Tests.** `TestRowsAreOnTimeThoughNeededFirstMachinesStillAnswerTheirValidators`, `TestADeskGetsItsReceiptIfEitherTwinOfEachRelayCanWork`

@@ -6,8 +6,10 @@
 
 **Cause.** [The watchdog](../hung-ledger-nodes.md) must be the process's parent. Only a disk that never answers is beyond any design.
 
-**Fix.** None has been built. `tidewater ledger-node` could start a child under that same watchdog.
+**Mended in part.** A remote ledger node with no standby is pinged too. After 50 s without headway it loses its link, so `NoLedgerNode` fires, and the validator calls afresh. The wait doubles at each try at one height. If the old ledger node has not ended 30 s after the new link, its process exits, and the unit restarts it. An earlier try lacked that last step, and so replaced nothing.
 
-**Tried.** We had the validator end the link after 30 s without an answer, and the test below passed. We did not keep that, since it replaces nothing: by its code, that machine starts the next ledger node only once the last has ended. And it would interrupt one that is only slow.
+**Cost.** A step that takes over 50 s is begun again, until the wait has doubled enough.
 
-**Test.** `TestAHungRemoteLedgerNodeIsGivenUpThoughItHasNoStandby` is expected to fail.
+**Open.** One that hangs while it opens its ledger keeps its link, since opening has no bound and reports no headway. A process that is stopped can't exit. Both need a parent on that machine, with the watchdog. We did not build that: the link's TLS would have to pass through the parent.
+
+**Tests.** `TestAHungRemoteLedgerNodeIsGivenUpThoughItHasNoStandby`, `TestAMachineWhoseLedgerNodeHangsEndsAtTheNextLink`. `TestARemoteLedgerNodeThatNeverOpensIsGivenUpThoughItHasNoStandby` is expected to fail.

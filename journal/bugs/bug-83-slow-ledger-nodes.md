@@ -18,4 +18,6 @@ That mends the bug for small networks. At full size it stays open, as bug 105 do
 
 The least ledger share [did not mend it either](bug-105-crashed-ledger-nodes-in-an-outage.md). For that test to pass, a receipt would have to rest on 34% of stake, of which all but 0.7% may be malicious.
 
-**Test.** `TestALedgerNodeInAnEndlessLoopIsReplaced`, `TestOnlyAProcessThatComputesAndFinishesNothingIsLooping`, `TestTheReserveStandsInForLedgerNodesThatFailInAnOutage`, and for what is open `TestTransfersAreOnTimeThoughANeededLedgerNodeIsVerySlow`
+**With a standby** it is mended by [the third design](../twins.md#third-design-shared-work): that takes over once it has finished work which the slow one has not. With two needed first machines 3,000 times slower, the longest wait was 6.8 s in the simulator. Without one it stays open.
+
+**Test.** `TestRowsAreOnTimeThoughNeededFirstMachinesStillAnswerTheirValidators`, `TestALedgerNodeInAnEndlessLoopIsReplaced`, `TestOnlyAProcessThatComputesAndFinishesNothingIsLooping`, `TestTheReserveStandsInForLedgerNodesThatFailInAnOutage`, and for what is open `TestTransfersAreOnTimeThoughANeededLedgerNodeIsVerySlow`

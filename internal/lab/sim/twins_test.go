@@ -3,6 +3,7 @@ package sim
 import (
 	"flag"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -32,9 +33,13 @@ type twinScene struct {
 	quiet bool
 }
 
-func newTwinScene(seed uint64, machinesEach int) *twinScene {
+// newTwinScene draws the stakes, unless it is given some.
+func newTwinScene(seed uint64, machinesEach int, stakes ...uint64) *twinScene {
 	s := &twinScene{draw: rand.New(rand.NewPCG(seed, 93)), waits: map[*order]time.Duration{}}
 	options := Options{Stakes: pick(s.draw, []uint64{100}, []uint64{50, 50}, []uint64{35, 35, 30}, []uint64{25, 25, 25, 25}, []uint64{30, 25, 20, 15, 10})}
+	if stakes != nil {
+		options.Stakes = stakes
+	}
 	if *twinSeeds == 1 {
 		options.Trace = os.Stdout
 	}
@@ -259,5 +264,32 @@ func TestAStandbyGivesNoHeightUntilItHasCaughtUpOnAnEmptyDisk(t *testing.T) {
 	release()
 	if !s.runUntil(recoverWithin, func() bool { return standby.ledgerNode != nil && standby.ledgerNode.ledger.Status().IsReadyStandby }) {
 		t.Errorf("it is never ready: %v", s.failure)
+	}
+}
+
+// Bugs 532, 616, 637 and 83. The fourth validator is away, so the chain needs two of the other three relays' ledger nodes.
+func TestRowsAreOnTimeThoughNeededFirstMachinesStillAnswerTheirValidators(t *testing.T) {
+	for name, c := range map[string]struct {
+		machines int
+		strike   func(*machine)
+	}{
+		"two are cut off":            {2, func(m *machine) { m.cut(0) }},
+		"two are cut off silently":   {2, func(m *machine) { m.cut(time.Hour) }},
+		"three are cut off silently": {3, func(m *machine) { m.cut(5 * time.Second) }},
+		"two are very slow":          {2, func(m *machine) { m.slowDown(3000) }},
+	} {
+		s := newTwinScene(1, 2, 25, 25, 25, 25)
+		s.machines[3].holdDown()
+		s.run(10 * time.Second)
+		for _, m := range s.machines[:c.machines] {
+			c.strike(m.ledgerMachines[0])
+		}
+		s.run(20 * time.Second)
+		s.finish(recoverWithin)
+		if longest := slices.Max(slices.Collect(maps.Values(s.waits))); s.failure != nil || longest >= promisedWait {
+			t.Errorf("%s: a row waits %v: %v", name, longest, s.failure)
+		} else {
+			t.Logf("%s: a row waits %v", name, longest)
+		}
 	}
 }

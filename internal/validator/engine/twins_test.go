@@ -11,6 +11,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/rule"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 type namedLink struct {
@@ -197,6 +198,19 @@ func TestAHungRemoteLedgerNodeIsGivenUpThoughItHasNoStandby(t *testing.T) {
 	pair.unanswered = true
 	if pair.play(time.Minute) != "" {
 		t.Error("it still counts as linked")
+	}
+}
+
+func TestARemoteLedgerNodeThatNeverOpensIsGivenUpThoughItHasNoStandby(t *testing.T) {
+	if openbug.Fails(t, 682, "it keeps its link") {
+		return
+	}
+	pair := twinsAt(10, 10)
+	pair.twins.Leave(pair.now, pair.second)
+	pair.twins.Leave(pair.now, pair.first)
+	pair.twins.Join(pair.now, &Twin{LedgerLink: namedLink{name: "first"}, Name: "first"})
+	if pair.unanswered = true; pair.play(time.Hour) != "" {
+		t.Error("it keeps its link")
 	}
 }
 
