@@ -14,3 +14,15 @@
 | A base far in the future | | It gives up no final block, and yet takes the chain over. So a validator that sees the chain move takes no peer's restart at all. |
 
 No validator's signing rule has changed, so the model is as it was.
+
+## The leads of the test of recovery
+
+| Lead | What became of it |
+|---|---|
+| A kept block's proof may run on to a dropped table | Mended with bug 1493, and for the base itself with [bug 1834](bugs/bug-1834-bucket-check-fails-after-a-restart.md). |
+| An agent runs on after a restart of its cash network | Mended: it ends, and its error names that network's `--genesis`. |
+| `--wait 0s` ends the desks' time unseen | Listed, as bug 1498. |
+| `--keep` with a ledger that ends before the fork | Mended: [bug 1832](bugs/bug-1832-keep-kept-the-longer-chain.md). |
+| A validator with an unused key file counts as absent | By reading, not while it has its handovers: `signHalt` looks for the table's key among all its files. One that has lost those too must first run until it has learned them. |
+| `replay-starts/` keeps given-up checkpoints | Mended: [bug 1833](bugs/bug-1833-a-replay-could-start-from-a-lost-chain.md). |
+| Archives stay `repairing` if all are lost | Listed, as bugs 1556 and 1587. |

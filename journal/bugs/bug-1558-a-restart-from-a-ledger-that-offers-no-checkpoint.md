@@ -10,4 +10,6 @@
 
 **What remains.** A ledger whose only checkpoint is too new to be vouched for, as when an earlier restart has cut it back, still offers none. Nor does it if it lacks the blocks since the one before. By reading, copying it by hand to relays with enough stake is a way out.
 
+No block up to the base commits to that checkpoint, so a peer has nothing to check it by. The restart could name its root, but only one relay's file shows that, so that relay could give everyone other positions. To go on from a lower base would lose receipts. Neither was built.
+
 `TestALedgerThatSkippedACheckpointOffersOneAfterARestart`. `TestALedgerWithOnlyItsNewestCheckpointOffersOneAfterARestart` is expected to fail.

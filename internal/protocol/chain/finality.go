@@ -69,6 +69,9 @@ func (f *Finality) Verify(network *Network) error {
 	for i := range f.Headers {
 		// Every header is checked with the final block's time, since that is the only time that the proof is shown for.
 		if err := network.verifyTerm(f.Headers[i].Electorate, f.Headers[i].Height, f.Header().Time); err != nil {
+			if errors.Is(err, ErrOutOfTerm) && !network.Keeps(&f.Headers[i]) { // The block may stand: see Fate.
+				return fmt.Errorf("the block of height %d, by which it is proven: %w", f.Headers[i].Height, ErrGivenUp)
+			}
 			return err
 		}
 	}

@@ -147,6 +147,24 @@ func TestARestartWithTooFewHaltsMayHaveLostReceipts(t *testing.T) {
 	}
 }
 
+// Bug 1834. The base's own proof runs on to a table that the restart drops. No store may take that for damage.
+func TestAProofThatRestsOnADroppedTableIsOfTheLostChain(t *testing.T) {
+	w := newWorld(t)
+	blocks, from := w.grow(nil, 5, 0), w.History.Latest()
+	w.Propose(w.Approve(&epoch.SetStakes{Stakes: []epoch.Stake{{Validator: 0, Amount: 2}}}, member(0, 0), member(1, 0)))
+	starting := w.Child(blocks[5], chain.Results{})
+	starting.Next = chain.Jointly(1)
+	joint := w.Child(starting, chain.Results{})
+	last := w.Child(joint, chain.Results{})
+	proof := w.Finalize(joint, last).Finality
+	proof.Headers, proof.Validation = []chain.Header{blocks[4].Header, blocks[5].Header, starting.Header, joint.Header, last.Header}, blocks[4].Validation
+	must.Succeed(t, proof.Verify(w.History.First()))
+	must.Succeed(t, w.History.TakeRestart(w.restartOf(from, &epoch.Restart{Base: blocks[4].Header})))
+	if err := proof.Verify(w.History.First()); !errors.Is(err, chain.ErrGivenUp) || proof.Fate(w.History.First()) != chain.Unproven {
+		t.Errorf("it gives %v", err)
+	}
+}
+
 func TestATableIsRestartedOnlyOnce(t *testing.T) {
 	w := newWorld(t)
 	blocks, from := w.grow(nil, 4, 0), w.History.Latest()
