@@ -165,19 +165,30 @@ func (s *Survey) meets(kept line, height uint64, block chain.Hash) (_ uint64, is
 func (s *Survey) losses(network *chain.Network, kept line) (losses []Loss, common uint64) {
 	base, named := &kept[0], map[chain.Hash]bool{}
 	common = max(base.Height, 1) - 1
+	lose := func(block epoch.LostBlock, source string, isRival bool) {
+		meeting, isKnown, _ := s.meets(kept, block.Height, block.Block)
+		if !isKnown {
+			meeting = max(kept[min(len(kept)-1, epoch.MaxKept)].Height, 1) - 1
+		}
+		named[block.Block], common = true, min(common, meeting)
+		losses = append(losses, Loss{block, source, isRival, isKnown})
+	}
 	var isOutdone bool // by a ratified child of the base, or by the base itself
 	for _, claimed := range s.claims(network) {
-		meeting, isKnown, differs := s.meets(kept, claimed.Height, claimed.Block)
+		_, _, differs := s.meets(kept, claimed.Height, claimed.Block)
 		isRival := claimed.isIrrevocable && differs
 		isOutdone = isOutdone || claimed.isCoveredBy(base)
 		if !isRival && isOutdone && (claimed.Height <= base.Height || !s.isFinal(claimed.Block)) || named[claimed.Block] {
 			continue
 		}
-		if !isKnown {
-			meeting = max(kept[min(len(kept)-1, epoch.MaxKept)].Height, 1) - 1
+		lose(epoch.LostBlock{Height: claimed.Height, Block: claimed.Block}, claimed.source, isRival)
+	}
+	for _, each := range s.sources { // Nothing shows that these have no receipts.
+		for _, block := range each.unchecked {
+			if own, _ := kept.at(block.Height); own != block.Block && !named[block.Block] && block.Block != (chain.Hash{}) {
+				lose(block, each.name, false)
+			}
 		}
-		named[claimed.Block], common = true, min(common, meeting)
-		losses = append(losses, Loss{epoch.LostBlock{Height: claimed.Height, Block: claimed.Block}, claimed.source, isRival, isKnown})
 	}
 	return losses, common
 }

@@ -227,3 +227,18 @@ func TestAChainThatStallsBeforeItsFirstBlockCanBeRestarted(t *testing.T) {
 	_, _, err := survey.Draft(Options{})
 	must.Succeed(t, err)
 }
+
+// Bug 1835. The validators have voted jointly with a table that only the lost ledgers had.
+func TestATipOfAChangeThatNoLedgerHasIsALoss(t *testing.T) {
+	w := newWorld(t)
+	survey := w.survey(w.grow(nil, 10, 0), 100)
+	for _, each := range survey.sources {
+		each.Tip = &chain.Certificate{Statement: new(w.Header(chain.Jointly(1), 21)).Statement(chain.Ratify)}
+	}
+	if _, _, err := survey.Draft(Options{}); !errors.Is(err, ErrLoss) {
+		t.Errorf("without the declaration: %v", err)
+	}
+	if handovers, losses, err := survey.Draft(Options{DeclareLoss: true}); err != nil || len(losses) != 1 || handovers[0].Header.Height != 10 {
+		t.Errorf("it loses %v: %v", losses, err)
+	}
+}

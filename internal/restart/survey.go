@@ -36,6 +36,8 @@ type source struct {
 	// certificates are those behind its claims. provesFork is set if its Fork has been verified.
 	certificates []*chain.Certificate
 	provesFork   bool
+	// unchecked are the blocks that it shows by a table which no source has. A running change is on disk only in ledgers.
+	unchecked []epoch.LostBlock
 }
 
 // A claim is a block that a certificate or a proof shows to be ratified.
@@ -122,7 +124,7 @@ func (s *Survey) lineOf(handovers []*epoch.Handover) (*epoch.History, error) {
 
 func (s *Survey) gather(from *source) error {
 	all, _ := s.lineOf(from.Handovers) // findLine has checked them.
-	from.claims, from.certificates = nil, nil
+	from.claims, from.certificates, from.unchecked = nil, nil, nil
 	for _, handover := range all.Handovers(0, math.MaxInt) {
 		s.note(handover.Header)
 		from.show(handover.Seal)
@@ -132,6 +134,11 @@ func (s *Survey) gather(from *source) error {
 			if errors.Is(err, chain.ErrGivenUp) { // An earlier restart has declared that.
 				continue
 			}
+			if header := proof.Header(); errors.Is(err, chain.ErrUnknownElectorate) && !from.isReceipt && header.Hash() != from.ledgerHash() {
+				s.note(proof.Headers...)
+				from.unchecked = append(from.unchecked, epoch.LostBlock{Height: header.Height, Block: header.Hash()})
+				continue
+			}
 			return fmt.Errorf("its proof of height %d: %w", proof.Header().Height, err)
 		}
 		s.note(proof.Headers...)
@@ -139,10 +146,14 @@ func (s *Survey) gather(from *source) error {
 		from.show(proof.Seal, proof.Latest())
 	}
 	if tip := from.Tip; tip != nil {
-		if err := s.verify(from, func(network *chain.Network) error { return network.VerifyCertificate(tip) }); err != nil || !tip.Kind.ShowsRatified() {
+		switch err := s.verify(from, func(network *chain.Network) error { return network.VerifyCertificate(tip) }); {
+		case errors.Is(err, chain.ErrUnknownElectorate):
+			from.unchecked = append(from.unchecked, epoch.LostBlock{Height: tip.Height, Block: tip.Block})
+		case err != nil || !tip.Kind.ShowsRatified():
 			return errors.Join(fmt.Errorf("its tip, of height %d, is not proven", tip.Height), err)
+		default:
+			from.show(tip)
 		}
-		from.show(tip)
 	}
 	// A node keeps the proof of a fork even if it can no longer check it.
 	if fork := from.Fork; fork != nil && (fork.Verify(all.First()) == nil || s.verify(from, fork.Verify) == nil) {

@@ -29,6 +29,9 @@ import (
 
 var restartSeeds = flag.Uint64("restart.seeds", 24, "how many random disasters to play")
 
+// In this one the disaster came while a change was running that only the lost ledgers had: bug 1835.
+const unknownChangeSeed = 105
+
 func secretOf(operator epoch.Operator) crypto.Signer {
 	if slices.Contains(operatorMembers, operator.Member) {
 		return spareSecret
@@ -87,7 +90,11 @@ func (o *operators) setSuspended(kind instruction.Kind) {
 // Bugs 1491, 1493 to 1495, and 1563 to 1567. The table changes after a backup, every ledger is lost, and the manual's steps are taken.
 func TestARestartFromABackupResumesTransfersAndEveryProofIsJudgedRightly(t *testing.T) {
 	testkit.Slow(t)
+	seeds := []uint64{unknownChangeSeed}
 	for seed := range *restartSeeds + *restartSeeds/4 { // The last fifth have a story each.
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			w := must.Get(Study{Stakes: []uint64{150, 100, 100, 100, 5, 5}, Parameters: withRelays(4), Changes: true}.world(seed))
@@ -105,7 +112,7 @@ func TestARestartFromABackupResumesTransfersAndEveryProofIsJudgedRightly(t *test
 			for range w.random.IntN(2) {
 				change(pick(w.random, sinceTheBackup...))
 			}
-			story, hasStory := officeStory{}, seed >= *restartSeeds
+			story, hasStory := officeStory{}, seed >= *restartSeeds && seed != unknownChangeSeed
 			if hasStory {
 				story = officeStories[seed%uint64(len(officeStories))]
 			}
