@@ -6,6 +6,6 @@
 
 **Cause.** The ledger remembers that a ref was used, but remembers for only 10 s that it settled: see `trades/recent.go`.
 
-**Why it is not mended.** To remember for a day would take 16 bytes for each transfer in every checkpoint, and only move the edge. The link could carry its trade's receipt instead, but that is a new signed field, and a desk that sends both at once has no receipt yet. We have built neither.
+**Why it is not mended.** To remember for a day would take 16 bytes for each transfer in every checkpoint, and only move the edge. The link could carry its trade's receipt instead, but that is a new signed field, and a desk that sends both at once has no receipt yet. To forget by count, as refs are, would outlast any outage, but a flood would still reach the edge, and a backlog would decide where. We have built none of these.
 
 **Test.** `TestATradeMayComeAfterOneThatSettledLongAgo` is expected to fail.
