@@ -1,24 +1,14 @@
 package sim
 
 import (
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
-	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
-// A seed goes another way whenever the nodes send other messages, so it may no longer reach its open bug. It must break
-// no other promise.
-func expectNothingBut(t *testing.T, bug int, symptom string, err error) {
-	if err != nil && strings.Contains(err.Error(), symptom) {
-		t.Logf("bug %d is open: %v", bug, err)
-		return
-	}
-	must.Succeed(t, err)
-}
+// A seed goes another way whenever the nodes send other messages, so it may no longer reach its bug.
 
 func TestAForgetfulRelayFindsEveryReceiptWhoseBlockItHas(t *testing.T) {
 	t.Parallel()
@@ -29,7 +19,7 @@ func TestAForgetfulRelayFindsEveryReceiptWhoseBlockItHas(t *testing.T) {
 func TestRivalBlocksCostNoMoreChecksThanTheBudget(t *testing.T) {
 	t.Parallel()
 	_, err := Options{Version: genesis.Version3, Liars: true, Schedules: true, Rivals: true}.Run(796136003911)
-	expectNothingBut(t, 734, "over its budget of signature checks", err)
+	must.Succeed(t, err)
 }
 
 func TestAVoidOfAForgottenRefIsAnswered(t *testing.T) {
@@ -45,12 +35,20 @@ func TestASlowArchiveRepairsInTimeToAnswerARetry(t *testing.T) {
 }
 
 func TestAValidatorThatWasFrozenKeepsToItsBudget(t *testing.T) {
-	if openbug.Fails(t, 734, "over its budget of signature checks") {
-		return
-	}
 	w := running(t, 4, 1, 1, 1, 1)
 	resume := w.machines[0].pause()
 	w.run(2 * time.Minute)
+	resume()
+	w.run(promisedWait)
+	must.Succeed(t, w.failure)
+}
+
+func TestAValidatorThatHasMissedHundredsOfShortBlocksKeepsToItsBudget(t *testing.T) {
+	parameters := withRelays(4)
+	parameters.BlockInterval = 250
+	w := unstarted(t, parameters, 1, 1, 1, 1).warmUp()
+	resume := w.machines[0].pause()
+	w.run(80 * time.Second)
 	resume()
 	w.run(promisedWait)
 	must.Succeed(t, w.failure)
