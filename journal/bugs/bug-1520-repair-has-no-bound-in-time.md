@@ -6,10 +6,15 @@
 
 **Cause.** A height took up to three requests in a row and several syncs, and a crowded machine repaired one height at a time. So round trips bounded the rate, however small the blocks were.
 
-**The one block a second.** After two power cuts a real archive repaired at that rate. A peer that lacks what it is asked for was asked nothing for a second. So while a request stood that all peers lacked, such as one for a piece that they had removed, every repair got one answer a second. In a test, 64 heights then took 71 s. Now only that request rests. The same schedule with kills in place of power cuts did not show it on release 0.3, so that this was the cause in those runs is inferred from the rate.
+**The one block a second.** After two power cuts a real archive repaired at that rate. Two rules had that effect, each by making a peer rest for a second. In tests, 64 heights then took 68 and 71 s.
+
+- A peer rested if its proof was longer than another's, and the next height's panel waited for it. On real processes, honest peers' proofs differed so after such a schedule, and we saw three seconds at that rate. This is the likely cause.
+- A peer rested if it lacked what it was asked for. So a request that all lacked, as for a piece that they had removed, held every repair back.
+
+For a repair, such a peer is now only asked last, and spared the request that it lacks. A panel no longer waits for it.
 
 **Fix.** A request for a header also asks for up to 16 whole blocks, which are stored with one set of syncs. [The design](../repair-in-ranges.md) has the options. Bug 733 has the fix for the hiding.
 
 **Cost.** The request uses a field that release 0.3 ignores, so that release serves at its old speed. Each height is charged 8 KiB of the rate, to bound the work of checking proofs.
 
-**Tests.** `TestARepairTakesNoLongerThanTheChainTookToGrow`, `TestACrowdedArchiveRepairsSmallBlocksAsFastAsAChainOfShortOnesGrows`, `TestARequestThatNobodyCanAnswerSlowsNoRepair`, `TestSignaturesComeInRangesToo`, `TestAPeerThatSendsNoRangesStillFillsAGap`, `TestASlowArchiveRepairsInTimeToAnswerARetry`.
+**Tests.** `TestARepairTakesNoLongerThanTheChainTookToGrow`, `TestACrowdedArchiveRepairsSmallBlocksAsFastAsAChainOfShortOnesGrows`, `TestPeersWhoseLongProofsDifferSlowNoRepair`, `TestARequestThatNobodyCanAnswerSlowsNoRepair`, `TestSignaturesComeInRangesToo`, `TestAPeerThatSendsNoRangesStillFillsAGap`, `TestASlowArchiveRepairsInTimeToAnswerARetry`.

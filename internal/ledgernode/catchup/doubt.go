@@ -87,9 +87,9 @@ func (f *fetcher) consider(now time.Time, r *request, next answer) {
 			r.doubt.panel = f.drawPanel(now, r, next)
 		}
 	} else if best := f.best(r.doubt); next.reach < best.reach {
-		best.source.refused(now, unavailableRest)
+		r.demote(now, best.source)
 	} else if next.reach > best.reach {
-		next.source.refused(now, unavailableRest)
+		r.demote(now, next.source)
 	}
 	d := r.doubt
 	for _, block := range next.forgeable {
@@ -99,6 +99,16 @@ func (f *fetcher) consider(now time.Time, r *request, next answer) {
 	}
 	d.answers, d.panel = append(d.answers, next), slices.DeleteFunc(d.panel, func(each *source) bool { return each == next.source })
 	f.settle(now, r)
+}
+
+// demote is for a peer whose proof was longer than another's. For a repair it doesn't rest, since the next height's panel would
+// wait for it: after a stall, honest peers may differ so for thousands of heights.
+func (r *request) demote(now time.Time, peer *source) {
+	if r.query.patient {
+		peer.slowBy(unavailableRest)
+	} else {
+		peer.refused(now, unavailableRest)
+	}
 }
 
 // lack returns how much more stake must send an answer's blocks, for an honest relay to be among the senders of each.

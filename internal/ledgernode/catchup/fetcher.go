@@ -247,6 +247,9 @@ func (f *fetcher) receive(now time.Time, from stake.Index, reply message) {
 		} else { // All may lack it. If all then rested, every other repair would get one answer a second.
 			a.request.lackedUntil[s] = now.Add(unavailableRest)
 			s.slowBy(unavailableRest)
+			if d := a.request.doubt; d != nil {
+				d.panel = slices.DeleteFunc(d.panel, func(each *source) bool { return each == s })
+			}
 		}
 		f.replies.unavailable++
 	default:

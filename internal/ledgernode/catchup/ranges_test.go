@@ -105,3 +105,35 @@ func TestARequestThatNobodyCanAnswerSlowsNoRepair(t *testing.T) {
 		t.Errorf("64 heights took %v", c.now.Sub(began))
 	}
 }
+
+// Heights that went unsealed have long proofs, and each honest peer may have had its own from another seal.
+func TestPeersWhoseLongProofsDifferSlowNoRepair(t *testing.T) {
+	c, keeper, returning := newGap(t, 64, func() int { return 1 })
+	other := c.nodes[1]
+	other.restart()
+	returning.Health.LinkChanged(2, false, c.now)
+	c.follow(len(c.finals), other)
+	var headers []chain.Header
+	for _, final := range c.finals {
+		headers = append(headers, final.Header)
+	}
+	for i, peer := range []*node{keeper, other} {
+		reach := len(headers) - i
+		seal := c.network.Certify(headers[reach-1].Statement(chain.Seal), 0, 1, 2)
+		peer.isReleased = true
+		peer.conduct = func(request, reply message) *message {
+			if request.kind == askBlocks && reply.kind == answered {
+				block := must.Get(decodeBlocks(reply.body))[0]
+				block.Final.Finality = &chain.Finality{Headers: headers[request.height-1 : reach], Validation: block.Final.Validation, Seal: seal}
+				reply.body = block.Summary.Append(block.Final.Append(nil))
+			}
+			return &reply
+		}
+	}
+	returning.SlowDown(maxRepairSlowdown)
+	c.runUntil(time.Minute, func() bool { return len(returning.repairs.underWay) > 0 })
+	began := c.now
+	if c.runUntil(time.Hour, func() bool { return len(returning.Store.Gaps()) == 0 }); c.now.Sub(began) > 40*time.Second {
+		t.Errorf("64 heights took %v", c.now.Sub(began))
+	}
+}
