@@ -301,6 +301,9 @@ func (n *Node) applied(now time.Time, final Final) {
 	if final.Height > n.final.Height+1 {
 		clear(n.executions) // The replica has started afresh from a checkpoint.
 	}
+	if n.final.Height == n.network.Origin.Height && n.config.ArchiveByStake {
+		jobs{n}.Start(job.Job{Lane: job.Ledger, Work: n.markArchive})
+	}
 	n.movedAt, n.starved = now, false
 	if !chain.IsClosing(final.Height) {
 		n.drought.Note(n.config.History.First().IsEmergency(final.Iteration), now)

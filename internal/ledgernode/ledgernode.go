@@ -182,15 +182,14 @@ func Open(config Config, clock func() time.Time) (_ *Node, err error) {
 	if err := n.openMembership(); err != nil {
 		return nil, err
 	}
-	if config.ArchiveByStake && !config.Observer {
-		archive, err := custody.Assume(config.Files, config.Data, config.History.Current().Table, n.self)
-		if err != nil {
-			return nil, err
-		}
-		n.config.Store.Archive = archive || config.Store.Archive
-	}
+	n.config.Store.Archive = config.Store.Archive || n.isArchiveByStake()
 	if err := n.openStore(); err != nil {
 		return nil, err
+	}
+	if n.store.Height() > n.network.Origin.Height || config.History.Latest().Number > 0 {
+		if err := n.markArchive(); err != nil {
+			return nil, errors.Join(err, n.store.Close())
+		}
 	}
 	storeOpened := clock()
 	if err := n.openLedger(config.Observer, storeOpened); err != nil {
@@ -220,7 +219,7 @@ func (n *Node) openLedger(replayAll bool, now time.Time) (err error) {
 		return err
 	}
 	settings := replica.Config{
-		Beside: c.Beside, WhileLoading: c.WhileLoading,
+		Beside: c.Beside, WhileLoading: c.WhileLoading, Log: c.Log,
 		Store: n.store, Network: n.network, Versions: c.Versions, Seed: n.seedFor("replica"),
 		Limits: c.Limits, NewVerifier: c.NewVerifier, Mistakes: c.Mistakes, ReplayAll: replayAll, Now: now, MostReplayed: c.MostReplayed,
 	}

@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"errors"
 	"os"
-	"path/filepath"
 	"testing"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
@@ -12,7 +11,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
 	"github.com/tidewater-clearing/tidewater/internal/testkit"
-	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 )
 
@@ -60,15 +58,12 @@ func loseFormerArchivesDisk(t *testing.T) (*network, *validator) {
 	n.check(errors.Join(os.RemoveAll(v.home.Paths.Data), os.RemoveAll(v.home.Ledger.Data)))
 	n.validators[1].stop()
 	v.start()
-	v.await("a founding archive", func(*v1.GetNetworkResponse) bool { return custody.IsMarked(disk.OS{}, v.home.Ledger.Data) })
+	v.await("a founding archive", func(*v1.GetNetworkResponse) bool { return health(v.home.Ledger.Admin) != 0 })
 	return n, v
 }
 
 func TestAFormerArchiveStaysEndedThoughItsLedgerNodeStartsBeforeTheHandovers(t *testing.T) {
 	testkit.Slow(t)
-	if openbug.Fails(t, 673, "it is an archive again") {
-		return
-	}
 	n, v := loseFormerArchivesDisk(t)
 	n.validators[1].start()
 	v.await("a leaf", func(status *v1.GetNetworkResponse) bool { return !status.Relay })
@@ -80,7 +75,6 @@ func TestAFormerArchiveStaysEndedThoughItsLedgerNodeStartsBeforeTheHandovers(t *
 func TestALostDiskDoesNotReviveAFoundersArchiveThatHasEnded(t *testing.T) {
 	testkit.Slow(t)
 	n, v := loseFormerArchivesDisk(t)
-	n.check(os.Remove(filepath.Join(v.home.Ledger.Data, custody.MarkFile))) // As if the handover had come before that start.
 	n.validators[1].start()
 	v.await("a healthy leaf", func(status *v1.GetNetworkResponse) bool {
 		return !status.Relay && status.Condition == v1.Condition_CONDITION_HEALTHY

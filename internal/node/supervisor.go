@@ -92,6 +92,9 @@ func (s *supervisor) awaitArchiveDuty(ctx context.Context) error {
 		if restart {
 			s.log.Warn("this validator's stake now makes it an archive: it will fetch every block, and its disk fills for ever")
 			return errRoleChanged
+		} else if s.duty.WasMistaken(s.engine.Status().Roster.Latest) {
+			s.log.Info("this validator is an archive only by the founders' table, so its ledger node starts again as none")
+			return errRoleChanged
 		} else if !sleep(ctx, time.Until(next)) {
 			return nil
 		}

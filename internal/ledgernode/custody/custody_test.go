@@ -118,3 +118,18 @@ func TestABucketCountsOnceAndItsSharersKeepNoOtherArchiveFromBeingAsked(t *testi
 		}
 	}
 }
+
+func TestARelayIsMistakenForAnArchiveOnlyIfItsDirectoryWasNeverMarked(t *testing.T) {
+	for _, marked := range []bool{false, true} {
+		duty := &Duty{ByStake: true, Files: disk.NewMemory(), Directory: "ledger"}
+		if duty.Review(epochOf(9, 1)); duty.WasMistaken(epochOf(9, 1)) {
+			t.Error("a keeper is mistaken")
+		}
+		if marked {
+			must.Get(Assume(duty.Files, duty.Directory, tableOf(9, 1), 0))
+		}
+		if duty.WasMistaken(epochOf(1, 9)) == marked {
+			t.Errorf("with a mark: %t, it is mistaken: %t", marked, !marked)
+		}
+	}
+}

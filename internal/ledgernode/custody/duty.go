@@ -27,14 +27,23 @@ type Duty struct {
 
 	kept      atomic.Bool
 	restartAt time.Time
+	// isUnmarked says that only a table makes it an archive, and its directory has yet to be marked.
+	isUnmarked bool
 }
 
 // Review works out whether the next ledger node will be an archive. After a lost disk a validator first goes by the
 // founders' table, so it may have to think again.
 func (d *Duty) Review(latest *epoch.Epoch) {
 	d.restartAt = time.Time{}
-	d.kept.Store(d.Kept() && d.Remote || d.Always || HasHadBucket(d.Files, d.Directory) ||
-		d.ByStake && (IsMarked(d.Files, d.Directory) || d.place(latest) >= 0))
+	isSure := d.Kept() && d.Remote || d.Always || HasHadBucket(d.Files, d.Directory) || d.ByStake && IsMarked(d.Files, d.Directory)
+	d.kept.Store(isSure || d.ByStake && d.place(latest) >= 0)
+	d.isUnmarked = d.Kept() && !isSure && !d.Remote
+}
+
+// WasMistaken reports whether the ledger node was started as an archive by a table that had ended before it got any block.
+func (d *Duty) WasMistaken(latest *epoch.Epoch) bool {
+	d.isUnmarked = d.isUnmarked && !IsMarked(d.Files, d.Directory)
+	return d.isUnmarked && d.place(latest) < 0
 }
 
 // Kept reports whether the ledger node is known to keep every block.

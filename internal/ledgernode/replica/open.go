@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -60,6 +61,8 @@ type Config struct {
 	Beside func(work func())
 	// WhileLoading, unless it is nil, runs the work of making a ledger from its files. Nearly all that this allocates stays.
 	WhileLoading func(load func())
+	// Log, unless it is nil, is told of the checkpoints that Open can't use.
+	Log *slog.Logger
 	// NewVerifier, if not nil, stands in for instruction.NewVerifier.
 	NewVerifier func(instruction.KeySource) Verifier
 }
@@ -90,13 +93,13 @@ func Open(config Config) (*Replica, error) {
 	if config.NewVerifier != nil {
 		r.verifier = config.NewVerifier(r.Key)
 	}
-	if err := r.open(config.Opening, config.ReplayAll, config.Now, cmp.Or(config.MostReplayed, mostReplayedAtOpening)); err != nil {
+	if err := r.open(config.Opening, config.ReplayAll, config.Now, cmp.Or(config.MostReplayed, mostReplayedAtOpening), config.Log); err != nil {
 		return nil, fmt.Errorf("opening the ledger: %w", err)
 	}
 	return r, nil
 }
 
-func (r *Replica) open(opening *io.SectionReader, replayAll bool, now time.Time, mostReplayed int) (err error) {
+func (r *Replica) open(opening *io.SectionReader, replayAll bool, now time.Time, mostReplayed int, log *slog.Logger) (err error) {
 	r.calendar, r.olderBooks = r.network.Genesis.Calendar(), lru.New[[2]uint64, histories.BooksPage](maxOlderBooksBytes)
 	if r.shelves, err = openShelves(r.store, r.network.Genesis, r.network.Origin.Height, r.readForCutter); err != nil {
 		return err
@@ -116,6 +119,9 @@ func (r *Replica) open(opening *io.SectionReader, replayAll bool, now time.Time,
 		if err != nil {
 			return err
 		}
+	}
+	if newest := slices.Max(append(checkpoints, 0)); log != nil && ceiling == math.MaxUint64 && start.final.Height < newest {
+		log.Warn("the newest checkpoint is damaged or lacks a piece, so the ledger starts from an older state", "checkpoint", newest, "from", start.final.Height)
 	}
 	if err := r.resumeArchiving(); err != nil {
 		return err
