@@ -118,7 +118,7 @@ func listTwoBuilds(t *testing.T, chain *apitest.Chain) {
 		request.Terms.Approve = names
 		return nil
 	})
-	command.SetArgs(strings.Fields("1.0.0+old 1.0.1+new --urgent --ref BUILDS --key 0.key --key 3.key"))
+	command.SetArgs(strings.Fields("1.0.1+new --keep 1.0.0+old --urgent --ref BUILDS --key 0.key --key 3.key"))
 	command.SetOut(io.Discard)
 	command.SetErr(io.Discard)
 	must.Succeed(t, command.ExecuteContext(t.Context()))

@@ -23,7 +23,7 @@ func TestTheRecordedNetworkOfVersion4UpgradesUnderLoadAndGoesOn(t *testing.T) {
 	m := migrated{t, recording.UnpackVersion4(t)}
 	devnet := filepath.Join(m.dir, "devnet")
 	// The released build is not at hand to run the network meanwhile, so this one is approved as in a stall.
-	clitest.Self.Succeed(t, devnet, "build approve --urgent --after 0 --key members/1.key --draft build.draft "+must.Get(release.Build()))
+	clitest.Self.Succeed(t, devnet, fmt.Sprintf("build approve --urgent --after 0 --key members/1.key --draft build.draft %[1]s --keep %[1]s", must.Get(release.Build())))
 	for _, home := range []string{"machines/first", "machines/standby", "validators/1", "validators/2", "validators/3"} {
 		clitest.Self.Succeed(t, devnet, "build admit build.draft --home "+home)
 	}
