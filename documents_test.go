@@ -42,7 +42,8 @@ func TestTheDocumentsNameOnlyTestsThatExist(t *testing.T) {
 	}
 	for document, text := range readAll(t, ".md") {
 		for _, name := range regexp.MustCompile(`\b(Test|Fuzz)[A-Z]\w+`).FindAllString(text, -1) {
-			if !exists[name] && !strings.HasPrefix(document, "journal/") { // The journal also tells of rules that have gone.
+			// The journal's decisions also tell of rules that have gone. But a bug must keep a test, or say why it can't come back.
+			if !exists[name] && (!strings.HasPrefix(document, "journal/") || strings.HasPrefix(document, "journal/bugs/")) {
 				t.Errorf("%s names %s, which does not exist", document, name)
 			}
 		}

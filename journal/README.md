@@ -10,6 +10,9 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | The newest decisions, of release 0.4 | |
 |---|---|
 | [testing-release-0.4](testing-release-0.4.md) | What each test found, by rank, and how much of that a fix had caused |
+| [joint-signatures](joint-signatures.md) | A void that covers what was signed together with the sender, and an operation that is done once |
+| [repair-in-ranges](repair-in-ranges.md) | Why repair was slow, and an archive that answers around its gaps |
+| [leads-of-access-and-upgrades](leads-of-access-and-upgrades.md) | What became of each lead of those two tests |
 | [climbs](climbs.md) | A black start, a crowded day and an upgrade at full size: where their time went, and what the cures gained |
 | [timing-the-climbs](timing-the-climbs.md) | The last release against the cures, three times each on one machine: gains, costs and the worse runs |
 | [transfers-first](transfers-first.md) | A settlement clock that yields to a backlog, with a floor |
@@ -796,7 +799,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [670](bugs/bug-670-observer-left-its-only-source.md) | in an outage, an observer left its only source | mended |
 | [671](bugs/bug-671-links-that-were-wide.md) | one member's file delayed every other on links that had been wide | mended |
 | [672](bugs/bug-672-reencrypt-never-ended.md) | `bucket reencrypt` never ended on a bucket with versions | mended |
-| [673](bugs/bug-673-lost-disk-revived-an-archive.md) | a lost disk revived a founder's archive that had ended | **open** |
+| [673](bugs/bug-673-lost-disk-revived-an-archive.md) | a lost disk revived a founder's archive that had ended | mended |
 | [674](bugs/bug-674-new-relays-that-cannot-link.md) | a change started though its new relays could not reach each other | mended |
 | [675](bugs/bug-675-petitions-among-many-relays.md) | a petition was too large for the express lanes of very many relays | mended |
 | [676](bugs/bug-676-a-promise-was-signed-as-no-schedule.md) | TypeScript signed a promise as no schedule, and an empty `--node` meant every relay | mended |
@@ -837,7 +840,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [711](bugs/bug-711-a-contesting-transfer-waits.md) | a transfer that contests a backlog waits for it | mended, but for one whose ending depends on it (666) |
 | [712](bugs/bug-712-a-nights-first-block.md) | ten members can make a night's first block take over an interval | **open** |
 | [713](bugs/bug-713-priorities-halve-a-large-night.md) | mixed priorities halve what a large night settles | mended |
-| [714](bugs/bug-714-a-crowded-archive-repairs-slowly.md) | a crowded archive stays `repairing` for long | **open** |
+| [714](bugs/bug-714-a-crowded-archive-repairs-slowly.md) | a crowded archive stays `repairing` for long | mended |
 | [715](bugs/bug-715-respelt-while-undecided.md) | a respelt ref pays again while its first spelling is undecided | mended |
 | [716](bugs/bug-716-a-vain-claim-refused-a-circle.md) | an older trade that could not settle had a circle refused | mended |
 | [717](bugs/bug-717-netting-passes-over-a-top-group.md) | netting gives a top group's cash to a normal payment | mended |
@@ -856,8 +859,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [730](bugs/bug-730-a-poor-buyers-claim-refused-trades.md) | a poor buyer's claim had covered trades refused | mended |
 | [731](bugs/bug-731-two-spellings-at-once.md) | two spellings that are submitted at once both settle | mended |
 | [732](bugs/bug-732-joined-claims.md) | a group's joined claims had a top trade refused | mended |
-| [733](bugs/bug-733-a-forgetful-relay-gives-no-receipt.md) | a relay gives no receipt for a repeat, though it has the block | **open** |
-| [734](bugs/bug-734-rivals-cost-too-many-checks.md) | a validator checks more signatures than its budget allows | **open** |
+| [733](bugs/bug-733-a-forgetful-relay-gives-no-receipt.md) | a relay gave no receipt for a repeat, though it had the block | mended |
+| [734](bugs/bug-734-rivals-cost-too-many-checks.md) | a validator checked more signatures than its budget allows | mended |
 | [735](bugs/bug-735-a-repeat-undid-a-later-decision.md) | a repeated command undid a later decision | mended |
 | [736](bugs/bug-736-undecided-looked-like-refused.md) | "undecided" had the exit status of a refusal | mended |
 | [737](bugs/bug-737-calendar-omitted-holidays.md) | with no node in reach, `calendar` omitted holidays | mended |
@@ -974,7 +977,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1271](bugs/bug-1271-a-new-block-waited-for-an-inquiry.md) | catching up waited for an inquiry before each new block | mended |
 | [1272](bugs/bug-1272-a-slow-relay-chases-short-blocks.md) | a slow relay chased short blocks | mended |
 | [1285](bugs/bug-1285-a-first-uuid-can-wait-for-its-history.md) | a client's first UUID for a member could wait over 10 s | mended |
-| [1297](bugs/bug-1297-a-void-is-rejected-for-good.md) | a void of a ref that the ledger may have forgotten is rejected again and again | **open** |
+| [1297](bugs/bug-1297-a-void-is-rejected-for-good.md) | a void was rejected again and again | mended |
 | [1300](bugs/bug-1300-a-starved-relay-returns-slowly.md) | a relay that is short of cores returns slowly | **open** |
 | [1330](bugs/bug-1330-an-observer-overfilled-express-lanes.md) | an observer overfilled a few express lanes | mended |
 | [1345](bugs/bug-1345-a-misspelt-currency-was-blamed-on-its-amount.md) | a file's misspelt currency was blamed on its amount | mended |
@@ -1056,18 +1059,18 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1482](bugs/bug-1482-a-claims-debit-and-an-acceptances-quantity.md) | a claim between two clients has no debit, and an acceptance has only the rest | mended |
 | [1483](bugs/bug-1483-serve-failed-common-clients.md) | `serve` failed common clients | mended |
 | [1484](bugs/bug-1484-lesser-faults-of-the-console.md) | lesser faults of the console | **open** |
-| [1485](bugs/bug-1485-a-revoked-key-signs-a-restart.md) | a suspended operator's revoked key signed a restart that took over a healthy chain | **open** |
+| [1485](bugs/bug-1485-a-revoked-key-signs-a-restart.md) | a suspended operator's revoked key signed a restart that took over a healthy chain | mended |
 | [1486](bugs/bug-1486-a-restore-stops-below-the-reported-height.md) | a restore lost receipts that the bucket was reported to have | mended |
 | [1487](bugs/bug-1487-a-restored-bucket-lacks-signatures.md) | a restored bucket lacked desks' signatures | mended |
-| [1488](bugs/bug-1488-a-file-sent-again-pays-twice.md) | sending files again after a restart paid twice | **open** |
+| [1488](bugs/bug-1488-a-file-sent-again-pays-twice.md) | sending files again after a restart paid twice | mended |
 | [1489](bugs/bug-1489-restart-lost-says-0-lost.md) | `restart lost` said "0 lost" of an undone cancellation, and of an undone part | mended |
 | [1490](bugs/bug-1490-the-console-verifies-a-given-up-receipt.md) | the console called a given-up receipt verified when its node didn't answer | mended |
-| [1491](bugs/bug-1491-an-undone-receipt-below-the-list.md) | `verify` passed an undone receipt from below the heights that a restart lists | **open** |
+| [1491](bugs/bug-1491-an-undone-receipt-below-the-list.md) | `verify` passed an undone receipt from below the heights that a restart lists | mended |
 | [1492](bugs/bug-1492-a-kept-transfer-is-called-given-up.md) | `verify` called a transfer that stands given up, and `export --stale` a true cursor | mended |
 | [1493](bugs/bug-1493-ledger-nodes-exit-after-a-restart.md) | after a restart that gave up a handover, ledger nodes exited at every start | mended |
 | [1494](bugs/bug-1494-a-restart-cannot-use-new-keys.md) | no restart could use validators that had replaced their keys since the backup | mended |
 | [1495](bugs/bug-1495-a-restart-past-a-change-of-operators.md) | a restart that gave up a change of operators spread to no peer, and spoiled the bucket | mended |
-| [1496](bugs/bug-1496-stopped-trades-settle-as-a-restart-begins.md) | after a restart, cancelled, held and frozen trades settle before anyone can act | **open** |
+| [1496](bugs/bug-1496-stopped-trades-settle-as-a-restart-begins.md) | after a restart, cancelled, held and frozen trades settle before anyone can act | mended |
 | [1497](bugs/bug-1497-a-given-up-cursor-gets-progress.md) | `serve` told a caller with a given-up cursor that it had everything | mended |
 | [1498](bugs/bug-1498-a-liar-stalls-a-restart-and-signers-trust-the-drafter.md) | a liar can stall a restart, and signers take the drafter's word for the fork | **open** |
 | [1499](bugs/bug-1499-no-sound-checkpoint-after-a-restart.md) | after a restart the bucket could lack a sound checkpoint | mended |
@@ -1084,17 +1087,17 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1510](bugs/bug-1510-credential-on-an-open-port.md) | `serve`'s callers give its credential to whoever has its port | **open** |
 | [1511](bugs/bug-1511-refusal-shows-a-freeze.md) | any member can tell which of another's accounts are frozen | **open** |
 | [1512](bugs/bug-1512-build-commands-failed-with-after.md) | the `build` commands always failed with `--after` | mended |
-| [1513](bugs/bug-1513-staged-program-starts-the-ledger-node.md) | a ledger node never comes back if a new program is put in place before its validator restarts | **open** |
+| [1513](bugs/bug-1513-staged-program-starts-the-ledger-node.md) | a ledger node never comes back if a new program is put in place before its validator restarts | mended |
 | [1514](bugs/bug-1514-faults-in-the-specification.md) | the specification was wrong in two places, and unclear in five | mended |
-| [1515](bugs/bug-1515-a-power-cut-leaves-relays-on-standbys.md) | after a power cut, validators choose their standbys, and desks reach nobody | **open** |
-| [1516](bugs/bug-1516-a-slow-block-makes-twins-replace-each-other.md) | one slow block makes twins replace each other again and again | **open** |
-| [1517](bugs/bug-1517-the-chain-stalls-beside-a-ready-standby.md) | the chain stalls beside a ready standby | **open** |
+| [1515](bugs/bug-1515-a-power-cut-leaves-relays-on-standbys.md) | after a power cut, validators choose their standbys, and desks reach nobody | mended |
+| [1516](bugs/bug-1516-a-slow-block-makes-twins-replace-each-other.md) | one slow block makes twins replace each other again and again | mended |
+| [1517](bugs/bug-1517-the-chain-stalls-beside-a-ready-standby.md) | the chain stalls beside a ready standby | mended |
 | [1518](bugs/bug-1518-a-false-replicated-costs-two-blocks.md) | a censor that says "replicated" costs a row two blocks | **open** |
 | [1519](bugs/bug-1519-a-start-starves-on-a-full-machine.md) | a start starves on a full machine, and a starved node gives up its checkpoint | mended |
 | [1520](bugs/bug-1520-repair-has-no-bound-in-time.md) | repair had no bound in time, and a gap hid all below it | mended |
 | [1521](bugs/bug-1521-a-rolled-back-relay-proposes-twice.md) | a relay that is rolled back in a stall proposes twice, though its peers remember | mended |
 | [1522](bugs/bug-1522-one-parallel-iteration-is-late.md) | with no sequential iteration and one parallel one, transfers are late | mended |
-| [1523](bugs/bug-1523-an-install-waits-for-ever-on-a-standby.md) | the manual's install waits for ever on a standby | **open** |
+| [1523](bugs/bug-1523-an-install-waits-for-ever-on-a-standby.md) | the manual's install waits for ever on a standby | mended |
 | [1524](bugs/bug-1524-an-observer-grows-through-a-stall.md) | an observer grew through a stall, with each repeat | **open** |
 | [1525](bugs/bug-1525-slow-disks-are-called-wrong-clocks.md) | slow disks are reported as wrong clocks | mended |
 | [1526](bugs/bug-1526-a-used-quota-is-missed.md) | a used-up quota of cores is missed where `cpuacct` is mounted apart | mended |
@@ -1119,12 +1122,12 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1554](bugs/bug-1554-old-halt-files-count-as-present.md) | `restart draft` counted the halt files of an earlier restart as survivors | mended |
 | [1555](bugs/bug-1555-no-restart-from-a-backup-before-the-last-restart.md) | no restart can use a backup that is older than both a handover and an earlier restart | **open** |
 | [1556](bugs/bug-1556-archives-lost-stop-random-refs-for-good.md) | after a restart for the loss of the archives, a member with random refs could never send again | **open** |
-| [1557](bugs/bug-1557-a-chain-without-a-block-cannot-be-restarted.md) | a migrated chain that stalls before its first block can't be restarted | **open** |
+| [1557](bugs/bug-1557-a-chain-without-a-block-cannot-be-restarted.md) | a migrated chain that stalls before its first block can't be restarted | mended |
 | [1558](bugs/bug-1558-a-restart-from-a-ledger-that-offers-no-checkpoint.md) | a restart from a sound backup stalled, since that ledger offered no checkpoint | **open** |
 | [1559](bugs/bug-1559-genesis-gave-a-supervisor-an-account.md) | `genesis` founded a network that no relay could start, if a supervisor had an account | mended |
 | [1560](bugs/bug-1560-a-quiet-members-export-needs-an-archive.md) | a quiet member's `export --since` needed an archive | mended |
 | [1561](bugs/bug-1561-a-linked-trade-within-one-position-needs-no-cover.md) | a linked trade whose leg stays within one position settles with no cover | mended |
-| [1562](bugs/bug-1562-a-standbys-final-height-falls.md) | a standby's `tidewater_final_height` falls on an old or empty disk | **open** |
+| [1562](bugs/bug-1562-a-standbys-final-height-falls.md) | a standby's `tidewater_final_height` falls on an old or empty disk | mended |
 | [1563](bugs/bug-1563-restart-lost-vouches-below-an-untraced-list.md) | after an untraced restart, `restart lost` said that an undone transfer stands | mended |
 | [1564](bugs/bug-1564-no-restart-while-an-operator-replaces-its-key.md) | no restart could be signed while an operator's `replace-key` was half done | mended |
 | [1565](bugs/bug-1565-a-backup-bars-a-reinstated-operator.md) | a backup's old suspension barred the only operator from signing a restart | mended |
@@ -1157,7 +1160,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1592](bugs/bug-1592-the-gateway-takes-a-respelt-message-id.md) | the gateway took a respelt BizMsgIdr or CmonId | mended |
 | [1593](bugs/bug-1593-a-rejection-that-names-two-orders.md) | a rejection that named two orders returned the bonds | mended |
 | [1594](bugs/bug-1594-a-live-backup-sent-orders-again.md) | folders from a live backup sent orders again | **open** |
-| [1595](bugs/bug-1595-a-restart-approves-a-dropped-relay-again.md) | a restart from a backup approves a dropped relay again | **open** |
+| [1595](bugs/bug-1595-a-restart-approves-a-dropped-relay-again.md) | a restart from a backup approves a dropped relay again | mended |
 | [1596](bugs/bug-1596-a-hold-waits-behind-rationed-payments.md) | a rationed member's hold came too late, and its deliveries miss the cut-off | **open** |
 | [1597](bugs/bug-1597-a-new-suspension-passed-for-a-repeat.md) | a new suspension passed for a repeat | mended |
 | [1598](bugs/bug-1598-the-advice-for-a-repeated-cancel-was-refused.md) | the advice for a repeated `cancel` was refused | mended |
@@ -1184,9 +1187,18 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1796](bugs/bug-1796-a-flood-in-a-stall-makes-huge-blocks.md) | one member's backlog from a stall makes huge blocks | **open** |
 | [1797](bugs/bug-1797-many-relays-find-a-hung-proxy-late.md) | many relays find a hung proxy late | **open** |
 | [1810](bugs/bug-1810-a-gap-became-not-found.md) | a node with a gap said `not_found` for an authorisation | mended |
+| [1811](bugs/bug-1811-a-damaged-checkpoint-was-passed-over-in-silence.md) | a damaged checkpoint was passed over in silence | mended |
 | [1820](bugs/bug-1820-hold-refused-its-own-member-as-the-targets-sender.md) | `hold` refused one's own number as `--target-sender` | mended |
 | [1821](bugs/bug-1821-a-renewal-gave-a-cancel-and-a-void-one-ref.md) | a renewal gave a `CANCEL` and a `VOID` the same ref | mended |
+| [1830](bugs/bug-1830-a-restart-gave-stake-to-a-namesake.md) | a restart's `--stake` went to every validator of that name | mended |
+| [1831](bugs/bug-1831-a-relay-took-a-barred-restart-as-it-started.md) | a halted relay took a restart by a barred operator while its ledger was opening | mended |
+| [1832](bugs/bug-1832-keep-kept-the-longer-chain.md) | `--keep` kept the longer chain, if its relay had stopped before the fork | mended |
+| [1833](bugs/bug-1833-a-replay-could-start-from-a-lost-chain.md) | `build replay` could start from a checkpoint of a lost chain | mended |
+| [1834](bugs/bug-1834-bucket-check-fails-after-a-restart.md) | after a restart from a backup, `bucket check` called a sound bucket damaged | mended |
+| [1835](bugs/bug-1835-no-restart-during-a-change-that-no-ledger-has.md) | no restart could be drafted if every ledger was lost during a change of the table | mended |
 | [1840](bugs/bug-1840-a-stranger-measured-a-waiting-redemption.md) | a stranger could measure a change of supply that awaited its turn | mended |
+| [1841](bugs/bug-1841-a-payment-started-with-a-readers-key.md) | the agent started a payment with a key that could not pay | mended |
+| [1842](bugs/bug-1842-a-cut-off-after-the-days-change.md) | a cut-off could be set after the day's change | mended |
 | [1850](bugs/bug-1850-a-release-on-its-way-lifted-a-later-hold.md) | a release that was on its way lifted a later hold | mended |
 | [1851](bugs/bug-1851-a-waiting-release-was-signed-late.md) | a release that waited for a node was signed late | mended |
 | [1852](bugs/bug-1852-a-payment-had-yesterdays-date-after-a-stall.md) | after a stall over the change of day, a payment had the day before as its date | mended |

@@ -51,7 +51,7 @@ var deskMutants = []mutant{
 	{"desk: a receipt replaces a key", "cmd/tidewater/save.go",
 		`kindOfFile(file) != kind`, `kindOfFile(file) != kind && false`, []string{"cmd/tidewater"}},
 	{"desk: a limited user's first step passes for its newest", "client/inquiry.go",
-		`cmp.Or(s.scan(ctx, all, start, true), err)`, `nil`, []string{client}},
+		`cmp.Or(s.scan(ctx, some, start, true), err)`, `nil`, []string{client}},
 	{"desk: the time that it stood still counts against a link", "client/client.go",
 		`l.excused += stood`, `_ = stood`, []string{client}},
 	{"desk: one member may have all of a relay's memory", "internal/ledgernode/mempool/submissions.go",
