@@ -70,6 +70,7 @@ This time the simulator got twins first: `internal/lab/sim/twins.go`. Its two pr
 |---|---|
 | Asking whether the validator is stalled for want of ledger nodes | That flag drops for many seconds in an emergency, so tries stopped. It now goes by its own links |
 | Letting the standby fetch after the vouching | In a network of one relay, the first machine died with the only copy of a ratified block. A relay that can vouch alone now waits up to 0.5 s for its standby's copy |
+| Trying a cut with twins of release 0.3 | On real processes a sound relay tried too, and no desk could follow. Such a first machine now stays, as in that release |
 | Striking for good while standbys were still down | Three seeds in 1,000 lost every copy of a final block. No twin can work then, so that property first lets both catch up |
 
 | Not chosen | Why not |

@@ -81,6 +81,12 @@ func (l look) isStandbyWithin(lag time.Duration) bool {
 	return l.standby.isOpen() && l.active.finalAt.Sub(l.standby.finalAt) <= lag
 }
 
+// mayTry reports whether the active one's peers are to be tried from the other machine. The fault may be theirs, so desks must be able
+// to follow, and twins of release 0.3 pass none on.
+func (l look) mayTry() bool {
+	return l.isInTouch && l.standby.isOpen() && (l.active.Unpublished || l.active.sharesWork() && l.standby.sharesWork())
+}
+
 // A referee decides when the standby takes over.
 type referee struct {
 	random *rand.Rand
@@ -149,9 +155,9 @@ func (r *referee) count(l look) {
 	}
 	active.hungFor = counted(active.hungFor, l.activeOwes)
 	active.outdoneFor = counted(active.outdoneFor, l.activeOwes && !l.standbyOwes && l.standby.sharesWork() && l.standby.executed >= active.executed)
-	active.stuckFor = counted(active.stuckFor, !l.standbyOwes && active.sharesWork() && (l.activeOwes || active.pulse.Lacks && l.isInTouch))
+	active.stuckFor = counted(active.stuckFor, !l.standbyOwes && active.sharesWork() && (l.activeOwes || active.pulse.Lacks && l.mayTry()))
 	isCutOff := active.isolated || active.pulse.Lacks && active.pulse.HearsNobody
-	active.cutFor = counted(active.cutFor, isCutOff && l.isInTouch)
+	active.cutFor = counted(active.cutFor, isCutOff && l.mayTry())
 	if r.inTouchFor = counted(r.inTouchFor, !isCutOff); r.inTouchFor >= triesKept {
 		r.extraCut = 0
 	}

@@ -289,11 +289,18 @@ func TestWhenALedgerNodeThatKeepsItsPulseIsReplaced(t *testing.T) {
 
 func TestALedgerNodeThatIsCutOffIsReplacedHoweverFarBehindEitherIs(t *testing.T) {
 	for _, heights := range [][2]uint64{{100, 100}, {100, 0}, {0, 0}} {
-		pair, report := twinsAt(heights[0], heights[1]), progress(heights[0], false)
+		pair, report := sharingAt(heights[0], heights[1]), progress(heights[0], false)
 		report.Isolated = true
 		if pair.twins.Hear(pair.now, pair.first, report); pair.play(firstLinks*reviewGap) != "second" {
 			t.Errorf("at heights %v it stays", heights)
 		}
+	}
+}
+
+func TestACutOffFirstMachineStaysIfDesksCouldNotFollow(t *testing.T) {
+	pair := sharingAt(10, 10)
+	if pair.second.Version--; pair.lasts(link.Pulse{Lacks: true, HearsNobody: true}) != time.Hour {
+		t.Error("a standby of release 0.3 takes over")
 	}
 }
 
