@@ -62,7 +62,7 @@ func (s *Survey) Draft(options Options) (handovers []*epoch.Handover, losses []L
 		return nil, nil, err
 	}
 	from := history.Latest()
-	if later := whole.Handovers(from.Number, math.MaxInt); trustsOthers(from, whole.Latest()) || mayBeUndoneAgain(later, len(options.Stakes) > 0 || options.RetireAbsent) {
+	if later := whole.Handovers(from.Number, math.MaxInt); trustsOthers(from, whole.Latest()) || !haveSameRules(from, whole.Latest()) || mayBeUndoneAgain(later, len(options.Stakes) > 0 || options.RetireAbsent) {
 		terms.Dropped = later
 	}
 	s.ledgers = ledgers
@@ -137,6 +137,11 @@ func (s *Survey) Doubts() (lines []string) {
 		}
 	}
 	return lines
+}
+
+// haveSameRules is false across an upgrade. A restart can't keep one, but carries it, so that its signers are told.
+func haveSameRules(a, b *epoch.Epoch) bool {
+	return a.Version == b.Version && a.Parameters == b.Parameters
 }
 
 func haveSameOperators(a, b *epoch.Epoch) bool {

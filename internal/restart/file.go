@@ -137,6 +137,9 @@ func Describe(restart *epoch.Handover, from, next *epoch.Epoch) (lines []string)
 	if last != from {
 		say("It keeps the validators of epoch %d, with their keys, stakes and addresses, and its approved relays and builds. The operators of that epoch sign it.", last.Number)
 	}
+	if last != from && !haveSameRules(next, last) {
+		say("It undoes an upgrade: the chain goes back from protocol version %d and the parameters of epoch %d, to version %d and those of its base. Upgrade again before desks send.", last.Version, last.Number, next.Version)
+	}
 	if !haveSameOperators(from, last) {
 		say("The members %v will be the operators again, with their keys of epoch %d.", next.OperatorMembers(), from.Number)
 	}

@@ -242,3 +242,22 @@ func TestATipOfAChangeThatNoLedgerHasIsALoss(t *testing.T) {
 		t.Errorf("it loses %v: %v", losses, err)
 	}
 }
+
+// Bug 1836.
+func TestTheSignersAreToldOfAnUpgradeThatIsUndone(t *testing.T) {
+	w := world{chaintest.New(t, []uint64{1, 1, 1, 1}, ledgertest.Found)}
+	survey, origin, parameters := w.survey(w.grow(nil, 10, 0), 100), w.History.Fork(), w.History.Latest().Parameters
+	parameters.RefsKept /= 2
+	upgrade := w.Change(20, w.Approve(&epoch.Upgrade{Version: w.History.Latest().Version, Parameters: parameters}, ledgertest.Signer(0, 0), ledgertest.Signer(1, 0)))
+	for i, each := range survey.sources {
+		each.Handovers, each.Halt, each.Nonce = []*epoch.Handover{upgrade}, nil, chain.Nonce{byte(1 + i)}
+	}
+	handovers, _, err := survey.Draft(Options{DeclareLoss: true})
+	must.Succeed(t, err)
+	file := File{Handovers: handovers, Ancestry: must.Get(survey.Prove(handovers))}
+	from, next, err := file.Check(origin)
+	must.Succeed(t, err)
+	if said := strings.Join(Describe(file.Restart(), from, next), "\n"); !strings.Contains(said, "undoes an upgrade") {
+		t.Errorf("they are told:\n%s", said)
+	}
+}
