@@ -135,12 +135,13 @@ func TestAfterARealForkEachDeskStopsListsWhatItLostAndSettlesItOnce(t *testing.T
 	n.start(append(fourValidators, theObserver, haltedObserver)...)
 	n.startGateway("gateway", "--replay-from "+recentMonday)
 	n.submit("lost", 2, 40, 500)
+	n.succeed("authorisation T-40 --key members/1.key --out signed.json")
 	n.succeed("set-stake 0=77 --ref S-1 --key members/1.key")
 	n.succeed("governance --wait")
 	n.awaitConfirmations("gateway", 4)
 	n.succeed("positions --key members/1.key --proof positions.json")
 	n.succeed("statement --key members/1.key --proof statement.json")
-	n.succeed("authorisation T-40 --key members/1.key --out signed.json")
+	n.succeed("authorisation T-40 --key members/1.key --out signed-again.json") // That is by history too, since the table has changed.
 	n.succeed("status T-500 --key members/1.key --receipt again.json" + observer)
 	exported := n.succeed("export --key members/2.key")
 	clitest.WriteText(t, n.dir, "exported.csv", exported+"\n")
@@ -178,7 +179,7 @@ func TestAfterARealForkEachDeskStopsListsWhatItLostAndSettlesItOnce(t *testing.T
 	n.succeed(advice)
 	// again.json is of T-500, which is lost. But it is a receipt by history, so it names no block of its own, and a kept transfer's
 	// can look just the same (bug 1492). Only the member's history tells, so "restart lost" must list it by that file alone.
-	for proof, verdict := range map[string]string{"lost.jsonl": "given up", "positions.json": "given up", "statement.json": "given up", "signed.json": "given up", "again.json": "unproven"} {
+	for proof, verdict := range map[string]string{"lost.jsonl": "given up", "positions.json": "given up", "statement.json": "given up", "signed.json": "given up", "again.json": "unproven", "signed-again.json": "unproven"} {
 		if status, output := exitOf(t, n.dir, "verify "+proof); status != cli.Failed || !strings.Contains(output, "NOT VERIFIED: "+verdict) || strings.Contains(output, ": verified") {
 			t.Errorf("%s has status %d:\n%s", proof, status, output)
 		}
@@ -191,7 +192,7 @@ func TestAfterARealForkEachDeskStopsListsWhatItLostAndSettlesItOnce(t *testing.T
 	n.fail("iso20022 gateway gateway --key members/2.key", "given up", "--replay-from")
 	n.shell("ln -s gateway/receipts link")
 	want, report := []string{"T-40", "T-500"}, lossReport{}
-	for records, member := range map[string]int{"common.jsonl kept.jsonl lost.jsonl signed.json again.json positions.json": 1, "exported.csv": 2, "gateway/receipts": 2, "link": 2} {
+	for records, member := range map[string]int{"common.jsonl kept.jsonl lost.jsonl signed.json signed-again.json again.json positions.json": 1, "exported.csv": 2, "gateway/receipts": 2, "link": 2} {
 		var refs []string
 		if refs, report = n.lost(member, records); !slices.Equal(refs, want) {
 			t.Errorf("by %s, member %d has lost %v", records, member, refs)
