@@ -47,6 +47,8 @@ type conduct struct {
 	// hungFor counts those in which it has got nowhere with its jobs. stuckFor counts them, and those in which it has lacked batches,
 	// beside a standby that is idle. outdoneFor counts the former beside one that is idle, and has got as far.
 	hungFor, stuckFor, outdoneFor int
+	// copiesFor counts down the reviews that the standby has to fetch the batches of its last proposal, which no other may have.
+	copiesFor int
 	// dialsFor counts those since it opened or was made active.
 	dialsFor int
 }
@@ -60,7 +62,9 @@ func (c *conduct) note(report link.Report) {
 		c.finalAt, c.isolated = time.UnixMilli(int64(report.Final.Time)), report.Isolated
 	case link.Executed:
 		c.executed, c.hungFor, c.stuckFor, c.outdoneFor = max(c.executed, report.Height), 0, 0, 0
-	case link.Verdict, link.Selection:
+	case link.Selection:
+		c.hungFor, c.stuckFor, c.outdoneFor, c.copiesFor = 0, 0, 0, longestCopy
+	case link.Verdict:
 		c.hungFor, c.stuckFor, c.outdoneFor = 0, 0, 0
 	}
 }
@@ -126,7 +130,7 @@ func (r *referee) review(l look) (reason string) {
 		}
 	case r.leadFor >= outdone, active.outdoneFor >= outdone:
 		reason = "outdone"
-	case active.cutFor >= longestCut+r.extraCut && active.dialsFor >= firstLinks+r.extraCut:
+	case active.cutFor >= longestCut+r.extraCut && active.dialsFor >= firstLinks+r.extraCut && active.copiesFor == 0:
 		reason, r.extraCut = "cut off", r.random.IntN(longestRetry)
 	case active.stuckFor >= longestStuck<<doublings:
 		reason = r.try(active, "stuck")
@@ -142,7 +146,7 @@ func (r *referee) try(active *Twin, reason string) string {
 
 func (r *referee) count(l look) {
 	active := l.active
-	active.dialsFor++
+	active.dialsFor, active.copiesFor = active.dialsFor+1, max(active.copiesFor-1, 0)
 	// One that is opening its ledger answers no ping, so it gets as long as the standby has needed.
 	active.silentFor = counted(active.silentFor, l.activeOwes && (active.isOpen() || l.isStandbyWithin(mostLag)))
 	if !active.isOpen() {

@@ -304,6 +304,15 @@ func TestACutOffFirstMachineStaysIfDesksCouldNotFollow(t *testing.T) {
 	}
 }
 
+func TestATryLeavesTheStandbyTimeToFetchAProposalsBatches(t *testing.T) {
+	pair, cut := sharingAt(10, 10), link.Pulse{Lacks: true, HearsNobody: true}
+	pair.twins.Hear(pair.now, pair.first, cut)
+	pair.play((longestCut - 1) * reviewGap)
+	if pair.twins.Hear(pair.now, pair.first, link.Selection{}); pair.lasts(cut) != longestCopy*reviewGap {
+		t.Error("it doesn't wait just so long")
+	}
+}
+
 func TestATakeoverIsAsQuickAfterALongStall(t *testing.T) {
 	pair, cut := sharingAt(10, 10), link.Pulse{Lacks: true, HearsNobody: true}
 	for range 100 {
