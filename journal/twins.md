@@ -66,10 +66,19 @@ This time the simulator got twins first: `internal/lab/sim/twins.go`. Its two pr
 
 **Desks reach either.** The first machine passes their connections on, which serves released desks too. For a first machine that is down, `addresses.csv` may have a column `standby`.
 
+| Measured, by model-run tests | |
+|---|---|
+| One twin of each relay fails for good, 2,000 seeds | Every row got its receipt. A seed's longest wait: median 4.8 s, 90% 9.5 s, 99% 16.7 s, worst 44 s. |
+| Rows that were late in 200 seeds of passing faults | 140 of 18,600 with standbys, and 216 without |
+| Seeds with a row that is late only with standbys, and on time by 2 s without | 17 of 1,200. In none had a takeover delayed it: the row had missed the last block before a fault, or met other proposers. Two runs that both lack standbys, and differ in one random draw, fail that test in 9 of 600. So it can't tell below about 1.5%, and a wide sweep of it fails |
+| Real processes, with one to three needed first machines cut off silently | The first payment took 4 to 6 s, and later ones 2 s |
+| A block of 6 s, in a patched build | No takeover, and 8 s. Before, 6 takeovers and 15 s |
+
 | What failed | |
 |---|---|
 | Asking whether the validator is stalled for want of ledger nodes | That flag drops for many seconds in an emergency, so tries stopped. It now goes by its own links |
 | Letting the standby fetch after the vouching | In a network of one relay, the first machine died with the only copy of a ratified block. A relay that can vouch alone now waits up to 0.5 s for its standby's copy |
+| A try just after a proposal | Seed 828. The old twin took the only copy of its batches with it, which cost 6 s. A try now waits up to 0.5 s after a proposal |
 | Trying a cut with twins of release 0.3 | On real processes a sound relay tried too, and no desk could follow. Such a first machine now stays, as in that release |
 | Striking for good while standbys were still down | Three seeds in 1,000 lost every copy of a final block. No twin can work then, so that property first lets both catch up |
 
