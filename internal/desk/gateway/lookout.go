@@ -13,8 +13,29 @@ import (
 // A lookout reads through a long listing of the inbox, which takes a fraction of the time that it does to claim it. It finds
 // the messages that only hold or cancel trades which no earlier one is about. Such a hold waits for nothing, and nor does the
 // cancellation of a trade that stands alone. So they may be claimed first.
+//
+// While that listing is being claimed it goes on with the messages that have come since, and reads each only once.
 type lookout struct {
+	// found is set as a search ends. Until then, mentioned, linked and isBlind belong to the search.
 	found atomic.Pointer[map[string][]subject]
+	// mentioned has the trades that the messages so far are about, and linked their links. isBlind says that one could not be read.
+	mentioned map[string]bool
+	linked    linkedTrades
+	isBlind   bool
+	// isIdle says that a search has ended, and another may follow. later has the unclaimed messages that it has been given since the listing.
+	isIdle bool
+	later  []string
+}
+
+// goOn searches those of a newer listing that it has not been given yet.
+func (l *lookout) goOn(f folders, listed, newer []string, start func(func())) {
+	known := make(map[string]bool, len(listed)+len(l.later))
+	for _, name := range slices.Concat(listed, l.later) {
+		known[name] = true
+	}
+	fresh := slices.DeleteFunc(newer, func(name string) bool { return known[name] })
+	l.isIdle, l.later = false, append(l.later, fresh...)
+	start(func() { l.search(f, fresh, start) })
 }
 
 func (l *lookout) search(f folders, names []string, start func(func())) {
@@ -30,13 +51,15 @@ func (l *lookout) search(f folders, names []string, start func(func())) {
 		a.Message, a.faults = iso20022.Parse(data)
 		about[i] = a.subjects()
 	})
-	found, mentioned := map[string][]subject{}, map[string]bool{}
-	var linked linkedTrades
+	if l.mentioned == nil {
+		l.mentioned = map[string]bool{}
+	}
+	found, mentioned, linked := map[string][]subject{}, l.mentioned, &l.linked
 	mustWait := func(s subject) bool {
 		return !stops(s.kind) || mentioned[s.txID] || s.kind == instruction.Cancel && linked.mayHave(s.txID)
 	}
 	for i, name := range names {
-		if failures[i] != nil && !errors.Is(failures[i], fs.ErrNotExist) { // One that is gone has been claimed.
+		if l.isBlind = failures[i] != nil && !errors.Is(failures[i], fs.ErrNotExist); l.isBlind { // One that is gone has been claimed.
 			break
 		}
 		if about[i] != nil && !slices.ContainsFunc(about[i], mustWait) {
@@ -57,6 +80,9 @@ func (l *lookout) promote(listed []string, s *state, queue []*queued) []string {
 	if found == nil {
 		return listed
 	}
+	if l.isIdle = !l.isBlind; len(*found) == 0 {
+		return listed
+	}
 	var linked linkedTrades
 	for id, links := range s.linked {
 		linked.add(subject{txID: id, links: links})
@@ -70,15 +96,19 @@ func (l *lookout) promote(listed []string, s *state, queue []*queued) []string {
 		trade := s.entry(about.txID)
 		return trade == nil || about.kind == instruction.Cancel && (linked.mayHave(about.txID) || isTwoSided(trade.instruction()))
 	}
-	var first, others []string
-	for _, name := range listed {
-		if about := (*found)[name]; about != nil && !slices.ContainsFunc(about, mustWait) {
-			first = append(first, name)
-		} else {
-			others = append(others, name)
+	var first []string
+	takeOut := func(names []string) (others []string) {
+		for _, name := range names {
+			if about := (*found)[name]; about != nil && !slices.ContainsFunc(about, mustWait) {
+				first = append(first, name)
+			} else {
+				others = append(others, name)
+			}
 		}
+		return others
 	}
-	return append(first, others...)
+	listed, l.later = takeOut(listed), takeOut(l.later)
+	return append(first, listed...)
 }
 
 // linkedTrades has both ends of some links. isUnsure says that there may be others.

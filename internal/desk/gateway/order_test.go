@@ -14,8 +14,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/desk/iso20022/messagetest"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
+	"github.com/tidewater-clearing/tidewater/internal/testkit"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
-	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
@@ -381,9 +381,6 @@ func TestOnlyHoldsThatWaitForNothingAreClaimedOutOfTurn(t *testing.T) {
 }
 
 func TestAHoldThatComesAfterALongListingDoesNotWaitUntilAllOfThatIsClaimed(t *testing.T) {
-	if openbug.Fails(t, 694, "the hold is unclaimed") {
-		return
-	}
 	o := newOffice(t, sharedDisk{}, t.TempDir())
 	defer func() { o.gateway.Close() }()
 	o.sendAndSettle("a", o.sale("S"))
@@ -397,6 +394,31 @@ func TestAHoldThatComesAfterALongListingDoesNotWaitUntilAllOfThatIsClaimed(t *te
 	}
 	if _, err := os.Stat(o.root + "/inbox/z.xml"); err == nil {
 		t.Error("the hold is unclaimed, though all files before it are")
+	}
+}
+
+func TestAHoldThatComesAfterALongListingPassesNothingAboutItsTrade(t *testing.T) {
+	testkit.Slow(t)
+	for _, release := range []string{"c", "b0"} { // It is in the listing, or comes after it with the name of a claimed file.
+		o := newOffice(t, sharedDisk{}, t.TempDir())
+		o.sendAndSettle("a", o.sale("S"))
+		for i := range 2*claimSize + 1 {
+			must.Do(os.WriteFile(fmt.Sprintf("%s/inbox/b%d.xml", o.root, i), nil, 0o600))
+		}
+		if release == "c" {
+			o.send(release, o.release("S"))
+		}
+		if must.Do(o.gateway.claim()); release != "c" {
+			o.send(release, o.release("S"))
+		}
+		o.send("z", o.request(hold, "S"))
+		for len(o.gateway.listed) > 0 {
+			must.Do(o.gateway.claim())
+		}
+		if _, err := os.Stat(o.root + "/inbox/z.xml"); err != nil {
+			t.Errorf("the hold has passed the release %s", release)
+		}
+		o.gateway.Close()
 	}
 }
 
