@@ -79,7 +79,7 @@ const layers = `
 	storage/lru storage/objects
 	storage/datadir storage/disk storage/record storage/refindex
 	format1
-	protocol/access protocol/chain/chaintest protocol/epoch protocol/sizing protocol/tradepage protocol/versions
+	protocol/access protocol/chain/chaintest protocol/epoch protocol/footprint protocol/sizing protocol/tradepage protocol/versions
 	protocol/chain protocol/equation protocol/history protocol/portfolio
 	protocol/bls protocol/curvelanes protocol/frugal protocol/merkle protocol/stake protocol/strictjson protocol/wire
 	protocol/hashqueue protocol/rule
@@ -200,7 +200,7 @@ func TestOnlyTheConverterAndTheVerifierKnowFormat1(t *testing.T) {
 }
 
 // formats are what anyone needs to check a receipt. They hold no part of a node.
-var formats = []string{"internal/format1", "internal/invariant", "internal/storage/durable", "internal/protocol/bls", "internal/protocol/chain", "internal/protocol/curvelanes", "internal/protocol/epoch", "internal/protocol/equation", "internal/protocol/hashqueue", "internal/protocol/history", "internal/protocol/merkle", "internal/protocol/portfolio", "internal/protocol/rule", "internal/protocol/stake", "internal/protocol/strictjson", "internal/protocol/wire"}
+var formats = []string{"internal/format1", "internal/invariant", "internal/storage/durable", "internal/protocol/bls", "internal/protocol/chain", "internal/protocol/curvelanes", "internal/protocol/epoch", "internal/protocol/equation", "internal/protocol/footprint", "internal/protocol/hashqueue", "internal/protocol/history", "internal/protocol/merkle", "internal/protocol/portfolio", "internal/protocol/rule", "internal/protocol/stake", "internal/protocol/strictjson", "internal/protocol/wire"}
 
 func TestWhatStandsApartFromTheNodePullsInNoneOfIt(t *testing.T) {
 	graph := readImports(t)

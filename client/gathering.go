@@ -23,7 +23,7 @@ const largeEnvelope, largeTime = 1024, 50 * time.Millisecond
 // then signs up to four times for each block, or once for each 1,024 instructions if that is more often.
 //
 // Unless the sender has nothing outstanding, the client keeps the instruction for up to two fifths of the gap between blocks, which
-// seldom makes it miss a block, or for as long as relays have no room for the sender's earlier ones, which only a hold passes. The caller must not change the memory that the instruction points to. Any signatures that
+// seldom makes it miss a block, or for as long as relays have no room for the sender's earlier ones, unless it may go ahead: see docs/trades.md. The caller must not change the memory that the instruction points to. Any signatures that
 // it has already, such as a counterparty's, are kept. If a key fails to sign, the answer wraps instruction.ErrCannotSign.
 func SignWith(signers ...instruction.Signer) SubmitOption {
 	return func(o *submitOptions) { o.signers, o.alone = signers, false }
@@ -35,7 +35,7 @@ type platform struct {
 	route  route
 	// signed says that they have been signed alone, and wait only to share a message.
 	signed bool
-	// ahead says that they are holds, which pass their sender's backlog.
+	// ahead says that they pass their sender's backlog: see overtaking.go.
 	ahead bool
 }
 
@@ -44,14 +44,12 @@ type gathering struct {
 	platform
 	items   []*item
 	beganAt time.Time
-	// subjects are those of its items, but for holds.
-	subjects []uint64
+	// sealing has its items while they are being signed.
+	sealing []*item
 	// checks counts the times that its callers' contexts have been looked at.
 	checks int
 	// isOvertaken says that another of its sender's has left full. This one may never fill, so it waits for no backlog after that.
 	isOvertaken bool
-	// hasHolds says that some of its items may go ahead, should it have to wait behind a backlog.
-	hasHolds bool
 }
 
 // isGivenUp reports, once in each contextCheck, whether a caller has given up. That is answered as the gathering is sealed.
@@ -77,20 +75,18 @@ func (c *Client) gather(it *item, via route) {
 	if c.heldUp[it.sender] > 0 {
 		via = route{}
 	}
-	it.goesAhead = it.goesAhead || it.isHold && !c.overtaking.isPending(it.subject, c.queue, c.now())
-	at := platform{it.sender, via, it.envelope != nil, it.goesAhead && c.heldUp[it.sender] > 0}
+	at := platform{it.sender, via, it.envelope != nil, it.isAhead}
 	g := c.gatherings[at]
 	if g == nil {
 		g = &gathering{platform: at, beganAt: c.now()}
 		c.gatherings[at], c.overtaking.unsealed = g, append(c.overtaking.unsealed, g)
 		c.departAfter(c.gatherTime(at, g.beganAt), g)
 	}
-	g.items, g.hasHolds = append(g.items, it), g.hasHolds || it.goesAhead
-	c.overtaking.noteGathered(g, it)
+	g.items = append(g.items, it)
 	if size := len(g.items); size == maxSubmissionItems || size%largeEnvelope == 0 && !c.backlogged && c.heldUp[g.sender] == 0 && c.now().Sub(g.beganAt) >= largeTime {
 		delete(c.gatherings, at)
 		for _, other := range c.gatherings {
-			other.isOvertaken = other.isOvertaken || other.sender == g.sender
+			other.isOvertaken = other.isOvertaken || other.sender == g.sender && !g.ahead
 		}
 		c.departAfter(0, g)
 	}
@@ -127,7 +123,7 @@ func (c *Client) depart(g *gathering) {
 	isStalled := c.now().Sub(g.beganAt) < c.cadence.stall(c.now()) && c.senders[g.sender] > 0
 	if c.gatherings[g.platform] == g && (isBehindBacklog || isStalled || c.awaitsItsTurn(g, c.now())) {
 		if isBehindBacklog {
-			c.takeHoldsFromGathering(g)
+			c.sendAhead(g.sender)
 		}
 		c.departAfter(reviewInterval, g)
 		c.mutex.Unlock()
@@ -141,6 +137,7 @@ func (c *Client) depart(g *gathering) {
 	if slices.ContainsFunc(items, func(it *item) bool { return it.wasRegathered }) {
 		slices.SortStableFunc(items, func(a, b *item) int { return cmp.Compare(a.submittedAt, b.submittedAt) })
 	}
+	g.sealing = append(g.sealing, items...)
 	c.senders.count(g.sender, len(items)) // A key may be slow, and what comes meanwhile should be gathered.
 	c.mutex.Unlock()
 
@@ -149,7 +146,7 @@ func (c *Client) depart(g *gathering) {
 	c.mutex.Lock()
 	c.senders.count(g.sender, -len(items))
 	if len(items) > 0 {
-		c.overtaking.noteSealed(g, c.now())
+		c.overtaking.noteSealed(g)
 	}
 	if c.ctx.Err() != nil {
 		answers = failAll(answers, sealed, c.Err())

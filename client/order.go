@@ -22,10 +22,7 @@ type order struct {
 	fixed bool
 	// gathered says that it was submitted with SignWith. wasRegathered says that it has been gathered again: see regather.
 	gathered, wasRegathered bool
-	// isHold says that it is a hold, and goesAhead that it may pass its sender's backlog: see overtaking.go.
-	isHold, goesAhead bool
-	// subject is the hash of its target's ref, or else of its own.
-	subject uint64
+	passage
 	// submittedAt, in Unix milliseconds, is what each copy's signatures give as their time. A later one would keep a desk
 	// with a fast clock waiting afresh for each copy.
 	submittedAt int64
@@ -82,9 +79,7 @@ func (c *Client) prepare(ctx context.Context, o *order, in *instruction.Instruct
 		return nil, &RejectedError{"secret", "give either a secret, or Unpaid to deliver the bonds whether or not they have been paid for"}
 	}
 	o.sender, o.refHash, o.class.alone = in.Sender(), hashOfRef(in.Ref), o.fixed || len(o.signers) > 2
-	if o.isHold, o.subject = in.Kind == instruction.Hold, o.refHash; in.Target != "" {
-		o.subject = hashOfRef(in.Target)
-	}
+	o.passage = passageOf(in)
 	if max(in.Expiry-o.submittedAt, o.submittedAt-in.Expiry) < nearDeadline.Milliseconds() {
 		o.class.deadline = in.Expiry / deadlineGrain.Milliseconds()
 	}

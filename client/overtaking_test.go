@@ -7,6 +7,8 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
+	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
@@ -51,16 +53,12 @@ func TestAHoldPassesItsSendersBacklogButNothingAboutItsOwnTrade(t *testing.T) {
 	}
 }
 
-// sendAroundAHold submits a payment, a hold, and the hold's release. tick lets a second pass.
-func sendAroundAHold(t *testing.T, sign SubmitOption) (c *Client, tick func()) {
+// tickingClient sends nothing. tick lets a second pass.
+func tickingClient(t *testing.T) (c *Client, tick func()) {
 	c, now := offlineClient(), time.UnixMilli(1_800_000_000_000)
 	var timers []func()
 	c.ctx, c.simulation = t.Context(), &Simulation{Now: func() time.Time { return now }, After: func(_ time.Duration, do func()) { timers = append(timers, do) }}
 	c.network, c.backlogged = c.table.network, true
-	pay := instruction.Instruction{Kind: instruction.Pay, Ref: "P", From: instruction.Account{Member: 1, ID: "0"}, To: instruction.Account{Member: 2, ID: "0"}, Currency: "EUR", Amount: 1}
-	for _, in := range []instruction.Instruction{pay, {Kind: instruction.Hold, By: 1, Ref: "H", Target: "T"}, {Kind: instruction.Release, By: 1, Ref: "R", Target: "T"}} {
-		must.Succeed(t, c.Submit(t.Context(), &in, func(*receipt.Ending, error) {}, sign))
-	}
 	return c, func() {
 		due := timers
 		timers, now = nil, now.Add(time.Second)
@@ -68,6 +66,16 @@ func sendAroundAHold(t *testing.T, sign SubmitOption) (c *Client, tick func()) {
 			do()
 		}
 	}
+}
+
+// sendAroundAHold submits a payment, a hold, and the hold's release.
+func sendAroundAHold(t *testing.T, sign SubmitOption) (c *Client, tick func()) {
+	c, tick = tickingClient(t)
+	pay := instruction.Instruction{Kind: instruction.Pay, Ref: "P", From: instruction.Account{Member: 1, ID: "0"}, To: instruction.Account{Member: 2, ID: "0"}, Currency: "EUR", Amount: 1}
+	for _, in := range []instruction.Instruction{pay, {Kind: instruction.Hold, By: 1, Ref: "H", Target: "T"}, {Kind: instruction.Release, By: 1, Ref: "R", Target: "T"}} {
+		must.Succeed(t, c.Submit(t.Context(), &in, func(*receipt.Ending, error) {}, sign))
+	}
+	return c, tick
 }
 
 func refsInQueue(c *Client) (refs string) {
@@ -109,5 +117,98 @@ func TestAHoldIsNotSealedWithItsSendersPayments(t *testing.T) {
 				t.Errorf("sealed %t: they have left as %s", isSealed, refs)
 			}
 		}
+	}
+}
+
+// Bug 1596. An observer says at once that it has passed an envelope on, and keeps it while relays refuse it.
+func TestAHoldLeavesAnEnvelopeThatABlockHasMissed(t *testing.T) {
+	c, tick := sendAroundAHold(t, SignWith(payer))
+	tick()
+	c.queue[0].isReplicated, c.queue[0].misses = true, 1
+	for range 3 {
+		c.reviewSubmissions(c.now())
+		tick()
+	}
+	if refs := refsInQueue(c); refs != "PHR;H;" {
+		t.Errorf("they have left as %s", refs)
+	}
+}
+
+func TestAHoldDoesNotWaitForAFullClient(t *testing.T) {
+	c, _ := sendAroundAHold(t, SignWith(payer))
+	c.slots.TryAcquire(maxOutstanding - c.slotsTaken())
+	must.Succeed(t, c.Submit(testContext(t), &instruction.Instruction{Kind: instruction.Hold, By: 1, Ref: "H2", Target: "U"}, nil, SignWith(payer)))
+}
+
+// rationedClient has a member whose payments from the account PAYS are rationed. sent submits more, and returns what has left.
+func rationedClient(t *testing.T) (c *Client, sent func(...instruction.Instruction) string) {
+	c, tick := tickingClient(t)
+	sent = func(all ...instruction.Instruction) string {
+		for _, in := range all {
+			must.Succeed(t, c.Submit(t.Context(), &in, func(*receipt.Ending, error) {}, SignWith(payer)))
+		}
+		for range 3 {
+			tick()
+		}
+		return refsInQueue(c)
+	}
+	sent(paying("P", "PAYS", "ELSEWHERE"))
+	c.noteRation(&v1.Ration{Member: 1, Indexes: []uint32{0}}, c.queue[0], true, c.now())
+	c.findHeldUp(c.now())
+	return c, sent
+}
+
+func paying(ref, from, to string) instruction.Instruction {
+	return instruction.Instruction{Kind: instruction.Pay, Ref: ref, From: instruction.Account{Member: 1, ID: from}, To: instruction.Account{Member: 1, ID: to}, Currency: "EUR", Amount: 1}
+}
+
+// Bug 1596.
+func TestATransferPassesARationedAccountUnlessItMayNeedSomethingThatStays(t *testing.T) {
+	linked := paying("L", "PAYS", "B")
+	linked.Schedule.With, linked.Schedule.GiveUp = "a", 1_900_000_000_000
+	request := func(kind instruction.Kind, ref, target string) instruction.Instruction {
+		return instruction.Instruction{Kind: kind, By: 1, Ref: ref, Target: target}
+	}
+	for want, rows := range map[string][]instruction.Instruction{
+		"P;ab;": {paying("a", "A", "B"), paying("p", "PAYS", "C"), paying("b", "B", "PAYS")},
+		"P;c;":  {paying("p", "PAYS", "A"), paying("a", "A", "B"), paying("b", "B", "D"), paying("c", "C", "B")},
+		"P;b;":  {linked, paying("a", "A", "B"), paying("b", "C", "D")},
+		"P;C;":  {request(instruction.Hold, "H", "P"), request(instruction.Cancel, "C", "T"), request(instruction.Release, "R", "T")},
+	} {
+		if _, sent := rationedClient(t); sent(rows...) != want {
+			t.Errorf("%s have left, want %s", sent(), want)
+		}
+	}
+}
+
+// Bug 1596. The release would otherwise be sent alone, and could arrive first.
+func TestWhatGoesAheadLeavesACopyBeforeALaterRowAboutItsTrade(t *testing.T) {
+	c, tick := sendAroundAHold(t, SignWith(payer))
+	c.heldUp[1] = math.MaxInt64
+	tick()
+	tick()
+	clear(c.heldUp)
+	if tick(); refsInQueue(c) != "H;PHR;" {
+		t.Errorf("they have left as %s", refsInQueue(c))
+	}
+}
+
+// Relays refuse the whole envelope, and the observer that has forwarded it has no key to cut it with.
+func TestADeliveryLeavesAnObserversEnvelopeOfRationedPayments(t *testing.T) {
+	if openbug.Fails(t, 1596, "they have left as Pa;") {
+		return
+	}
+	c, tick := tickingClient(t)
+	for _, in := range []instruction.Instruction{paying("P", "PAYS", "B"), paying("a", "A", "B")} {
+		must.Succeed(t, c.Submit(t.Context(), &in, func(*receipt.Ending, error) {}, SignWith(payer)))
+	}
+	tick()
+	c.queue[0].isReplicated, c.queue[0].misses = true, 2
+	for range 3 {
+		c.reviewSubmissions(c.now())
+		tick()
+	}
+	if refs := refsInQueue(c); refs != "Pa;a;" {
+		t.Errorf("they have left as %s", refs)
 	}
 }

@@ -68,7 +68,7 @@ func (c *Client) reviewSubmissions(now time.Time) []answer {
 	c.handOut(false, now)
 	c.haveSeconded(now)
 	c.findHeldUp(now)
-	c.takeHoldsFromEnvelopes()
+	c.reviewOvertaking()
 	c.regather()
 	c.askForRoom(now)
 	c.probe(now)

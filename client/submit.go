@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/footprint"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
@@ -31,7 +32,7 @@ func SignAlone(signers ...instruction.Signer) SubmitOption {
 }
 
 // Submit sends an instruction on its way. To send one again is always safe, at any time and from any machine, and gets
-// the first answer. Submit blocks only while about a million instructions are outstanding, or for VerifyChecked. Unless it
+// the first answer. Submit blocks only while about a million instructions are outstanding, which a hold or the like passes, or for VerifyChecked. Unless it
 // returns an error, it calls done exactly once, on one of the client's goroutines, which done must not hold up.
 //
 // Give the keys, with SignWith or SignAlone. The client then sets Checked, and an Expiry that is no later than the give-up
@@ -85,26 +86,49 @@ func (c *Client) submit(by caller, in *instruction.Instruction, options []Submit
 			return failed[0].err
 		}
 	}
-	return c.withSlots(by.ctx, 1, func() { c.sendOrWithhold(it, chosen.route, signedAt, deadline) })
+	slots := 1
+	if footprint.Stops(it.kind) && c.isFull() { // It must not wait for a backlog to make room.
+		slots, it.releasedSlot = 0, true
+	}
+	return c.withSlots(by.ctx, slots, func() { c.sendOrWithhold(it, chosen.route, signedAt, deadline) })
 }
 
 // Forward is like SubmitForFirst, for an envelope that has been sealed elsewhere, but a step may be old. It calls done once for each index. If
 // the client has a dispatcher for the sender, or is given one here, that signs in place of any dispatch that it has.
 func (c *Client) Forward(ctx context.Context, e *instruction.Envelope, done func(index int, _ *receipt.Receipt, _ error), dispatcher ...instruction.Signer) error {
 	items, shared := make([]*item, len(e.Bodies)), order{sender: e.Sender(), fixed: true, submittedAt: c.now().UnixMilli()}
+	var in instruction.Instruction
 	for i := range items {
 		items[i] = &item{order: shared, caller: caller{ctx: ctx, isForwarded: true, first: func(r *receipt.Receipt, err error) { done(i, r, err) }}}
+		if in.ParseValidBody(e.Bodies[i]) == nil {
+			items[i].passage = passageOf(&in)
+		}
 	}
 	c.enclose(items, e.Sealed, max(shared.submittedAt, e.SignedAt), dispatcher...)
 	if len(items) == 1 {
 		return c.withSlots(ctx, 1, func() { c.sendOrWithhold(items[0], route{}, e.SignedAt, e.Deadlines[0]) })
 	}
-	return c.withSlots(ctx, len(items), func() { c.add(items, route{}) })
+	return c.withSlots(ctx, len(items), func() {
+		c.overtaking.number(items...)
+		c.add(items, route{})
+	})
+}
+
+func (c *Client) isFull() bool {
+	if !c.slots.TryAcquire(1) {
+		return true
+	}
+	c.slots.Release(1)
+	return false
 }
 
 // withSlots waits until so many more instructions may be outstanding, and then calls send under the mutex.
 func (c *Client) withSlots(ctx context.Context, count int, send func()) error {
-	if err := c.slots.Acquire(ctx, int64(count)); err != nil {
+	err := ctx.Err()
+	if count > 0 {
+		err = c.slots.Acquire(ctx, int64(count))
+	}
+	if err != nil {
 		return err
 	}
 	c.mutex.Lock()

@@ -5,7 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/footprint"
 )
 
 // Nothing may count as of a time before it was sent. But only a block's time decides what has expired or missed a cut-off,
@@ -23,7 +25,8 @@ type withheldItem struct {
 
 // sendOrWithhold sends an item, or keeps it for reviewWithheld. signedAt is the latest time that can't be taken off it.
 func (c *Client) sendOrWithhold(it *item, via route, signedAt, deadline int64) {
-	if it.isHold && it.class.asOf != 0 { // To date a hold earlier does no harm, and to send it later may.
+	c.overtaking.number(it)
+	if it.kind == instruction.Hold && it.class.asOf != 0 { // To date a hold earlier does no harm, and to send it later may.
 		signedAt = it.submittedAt
 	}
 	until := access.Moment(it.submittedAt).HoldUntil(signedAt, deadline, c.table.network.Parameters.ClockTolerance.Duration())
@@ -32,13 +35,15 @@ func (c *Client) sendOrWithhold(it *item, via route, signedAt, deadline int64) {
 	}
 	before, follows := c.withheldSubjects[it.subject]
 	if !follows && c.hasPassed(until) {
-		c.gather(it, via)
+		if c.gather(it, via); footprint.Stops(it.kind) {
+			c.sendAhead(it.sender)
+		}
 		return
 	}
 	until = max(until, before)
 	if c.withheld = append(c.withheld, withheldItem{it, until, via}); it.class.asOf != 0 {
 		if c.withheldSubjects == nil {
-			c.withheldSubjects = map[uint64]int64{}
+			c.withheldSubjects = map[footprint.Key]int64{}
 		}
 		c.withheldSubjects[it.subject] = until
 	}

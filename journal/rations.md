@@ -33,3 +33,23 @@ One member's 1,500,000 payments, offered within 5 s, were all answered after 17.
 Offered 340,000 a second for 12 s, with the default quotas, the same purchases and the night, all 4,080,000 payments settled within 48 s. The night took 21 s.
 
 In the simulator's property, without the rations, two of three networks refused 12,700 and 21,023 payments, and none recovered. With them the longest wait is 7.5 s.
+
+## By source
+
+A ration by member made [bug 1596](bugs/bug-1596-a-hold-waits-behind-rationed-payments.md). Only the last row of each table was built. The others were rejected by reasoning.
+
+| How a relay tells what would wait | |
+|---|---|
+| Ask the ledger at the door | Exact, but the queues belong to the block that is being executed, for up to a second in a night. And a stranger could make it ask. |
+| Publish the positions that due trades press on | A night has a million, and most of those make nothing wait. Links and freezes make others wait. |
+| Ration each source by itself | A file that is sorted by account would never be rationed, which is bug 1441 again. |
+| Learn which sources have waited, and keep a second debt for what new ones make wait | Kept. Bodies are parsed only for a member that would otherwise be refused. |
+
+| How the client keeps them apart | |
+|---|---|
+| An envelope for each source while it is held up | In a plain overload with many accounts, each row would get a signature of its own. |
+| Go by the steps `awaiting its turn` | It sees none if another client has sent the flood. |
+| Keep an exact index of what is outstanding about each trade | A map update for each instruction, just when the desk is short of time. |
+| Relays name the sources, and the client looks through the backlog afresh | Kept. One look replaces the list of subjects, its lifetime, and the two ways of taking holds out. It runs only while a stop is in line or the sender is rationed. |
+
+The property found one fault in the first build. A trade left its gathering to go ahead, the backlog ended a moment later, and the hold behind it arrived first. So what goes ahead now leaves a copy if a later row depends on it. With that, 24 seeds passed.

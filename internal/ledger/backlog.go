@@ -3,6 +3,7 @@ package ledger
 import (
 	"math"
 
+	"github.com/tidewater-clearing/tidewater/internal/ledger/trades"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/rule"
 )
 
@@ -40,7 +41,7 @@ func (l *Ledger) describeBacklog(final *layer, before Backlog) Backlog {
 		b.Members = map[uint64]Waiting{}
 		for index, member := range final.Members.List {
 			_, aside := final.register.OpenAndAside(uint32(index))
-			if w := (Waiting{aside, before.Members[member.ID].Begun + final.tradeLog.Deferred(uint32(index))}); w != (Waiting{}) {
+			if w := (Waiting{aside, before.Members[member.ID].Begun + final.tradeLog.Deferred(uint32(index)).Count}); w != (Waiting{}) {
 				b.Members[member.ID] = w
 			}
 		}
@@ -48,17 +49,24 @@ func (l *Ledger) describeBacklog(final *layer, before Backlog) Backlog {
 	return b
 }
 
-// Deferred counts, by member, the instructions that the newest block has made await their turn.
-func (l *Ledger) Deferred() map[uint64]int {
+// Deferrals are by member.
+type Deferrals map[uint64]trades.Deferral
+
+// Deferred returns what the newest block has made await its turn, or nil if the clock is not behind.
+func (l *Ledger) Deferred() Deferrals {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	tip, counts := l.tip(), map[uint64]int{}
-	for index := 0; tip.isBehind() && index < len(tip.Members.List); index++ {
-		if count := tip.tradeLog.Deferred(uint32(index)); count > 0 {
-			counts[tip.Members.List[index].ID] = count
+	tip := l.tip()
+	if !tip.isBehind() {
+		return nil
+	}
+	all := Deferrals{}
+	for index, member := range tip.Members.List {
+		if d := tip.tradeLog.Deferred(uint32(index)); d.Count > 0 {
+			all[member.ID] = d
 		}
 	}
-	return counts
+	return all
 }
 
 // A Burden counts a member's instructions that are open, or await their turn.

@@ -45,5 +45,10 @@ func (n *Node) Flooding(envelopes []instruction.Sealed) bool { return n.pool.Flo
 // Room is mempool.Pool.Room.
 func (n *Node) Room(member uint64, load int) bool { return n.pool.Room(member, load) }
 
+// Rationed is mempool.Pool.Rationed.
+func (n *Node) Rationed(member uint64, bodies [][]byte) (is bool, places []int) {
+	return n.pool.Rationed(member, bodies)
+}
+
 // PoolStats is mempool.Pool.Stats.
 func (n *Node) PoolStats() mempool.Stats { return n.pool.Stats() }

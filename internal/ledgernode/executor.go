@@ -180,7 +180,7 @@ func (n *Node) startExecuting(since time.Time, block hashedBlock) {
 	}
 	var err error
 	var isResumed bool
-	var deferred map[uint64]int
+	var deferred ledger.Deferrals
 	outlook := n.executions[block.Parent].outlook
 	isLong := chain.IsClosing(block.Height) && outlook.IsCycleLong
 	n.running = &attempt{hashedBlock: block}

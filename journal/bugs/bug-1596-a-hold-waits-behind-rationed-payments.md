@@ -1,25 +1,17 @@
-# Bug 1596: a rationed member's hold came too late, and its deliveries miss the cut-off
+# Bug 1596: a rationed member's hold came too late, and its deliveries missed the cut-off
 
 **Found by** an independent model-run test of the fix of [bug 1441](bug-1441-a-short-backlog-feeds-itself.md), which caused it.
 
-**How it showed.** In a busy night a member's `serve` had 140,000 payments, which relays [rationed](../rations.md). A hold through the same `serve` took 8 s, and its trade settled first. And 50 covered deliveries from another account all ended as `missed the cut-off`.
+**How it showed.** In a busy night a member's `serve` had 140,000 payments, which relays [rationed](../rations.md). A hold through the same `serve` took 8 s, and its trade settled first. And 50 covered deliveries from another account all ended as `missed the cut-off`. After two narrower fixes, a hold that followed its trade's answer at once still took 10 to 13 s.
 
-**Cause.** Relays don't ration holds, but the client gathered them with and behind the payments. And a ration goes by member, whatever the accounts.
+**Cause.** A ration went by member, whatever the accounts. The client gathered everything with and behind the payments. It decided only once whether a hold might pass, by a list that could be a second old.
 
-**Fix, for holds.** While its sender is held up, a hold leaves at once, in an express envelope of holds alone. It stays in line if its trade, or another request about that, is still on its way. Otherwise it could find no trade, or be undone by an earlier release.
+**Fix.** Relays ration only the sources that have made many wait, and name them when they refuse. The client looks through its backlog afresh several times a second, and sends ahead whatever stops something or is from another source, unless it may depend on something earlier. [The rations](../rations.md#by-source) have the design. A stop also passes a client that has its million outstanding, and `serve` keeps 8 MiB for requests of up to 64 KiB. No protocol version is needed.
 
-In one run of the case the hold then took 0.9 s, and its trade stayed open. The 50 deliveries still missed the cut-off.
+**Cost.** An acknowledgement has a new, optional field. What is taken out of an envelope is signed twice. A flood from ever new accounts is rationed three blocks later than before. Each outstanding instruction takes about 70 bytes more. Whoever can guess a rationed account's name and asset can have a relay confirm the guess, since a ration is judged before the signatures.
 
-At first that was all. A later model-run test sent a hold each 50 ms. One to three of 140 came just as the ration began, were sealed with the payments, took 10 to 13 s, and their trades settled. To seal every hold apart caused [bug 1775](bug-1775-later-rows-overtake-a-hold.md). Now a hold is taken out of a gathering that has to wait, or of an envelope that finds no room.
+**Open.** An envelope can't be cut without its keys. An observer takes a desk's envelopes at once, so the desk never hears of the ration, and what it has sealed with rationed payments waits with them. The desk does take a stop out once a block has missed it, which costs that a block. To do so for transfers, the observer would have to pass a relay's refusal on after it has acknowledged the submission, for which the stream has no message. The same holds for a client of 0.3, whose envelopes are taken only if they have nothing rationed. `TestADeliveryLeavesAnObserversEnvelopeOfRationedPayments` is expected to fail.
 
-**Cost.** Such holds have signatures of their own. While any holds come, the client lists the backlog's refs once a second.
+Three waits remain by design. A request follows its own trade, also if that is rationed. A member whose waits keep coming from new accounts is rationed as a whole. And `serve` answers 429 to everything once small requests have filled it too.
 
-**Open.** A rationed member's request of over 32 transfers still stays at the desk though none would wait, and can miss a cut-off. So can a smaller one that shares a client with the backlog. Two remedies were weighed, and neither was built. To raise the 32 only moves the limit, and lets a flood through in small requests. To ration by account and asset is right, but the ledger must then tell relays which positions make transfers wait, relays must decode bodies before they check signatures, and the client must keep a line for each. `TestARationedMembersDeliveriesThatWouldNotWaitAreTaken` is expected to fail.
-
-An independent model-run test found that a hold which is sent just as its trade is answered can wait 10 to 13 s, and come too late. The client remembers an answered trade as pending for up to 1 s, and decides only once whether a hold goes ahead. That case has no test of its own.
-
-A hold also still waits behind a request about its own trade, in a forwarded envelope, or if over 1,023 are gathered at once. Other requests, such as a cancellation or a revocation, don't pass their client's backlog: give them by a command of their own.
-
-**Why the rations stay.** Without them the same load never let the clock catch up, and over a million covered payments were refused. What is left needs a cut-off within the backlog, and strikes only the member that is rationed.
-
-**Test.** `TestAHoldPassesItsSendersBacklogButNothingAboutItsOwnTrade` and `TestAHoldIsNotSealedWithItsSendersPayments`.
+**Tests.** The property is `TestARationedAccountDelaysNothingElseOfItsMembers`, in the simulator. Relays: `TestARationedMembersDeliveriesThatWouldNotWaitAreTaken` and `TestAFloodFromEverNewAccountsIsRationedToo`. The client: `TestAHoldPassesItsSendersBacklogButNothingAboutItsOwnTrade`, `TestAHoldIsNotSealedWithItsSendersPayments`, `TestATransferPassesARationedAccountUnlessItMayNeedSomethingThatStays`, `TestWhatGoesAheadLeavesACopyBeforeALaterRowAboutItsTrade`, `TestAHoldLeavesAnEnvelopeThatABlockHasMissed` and `TestAHoldDoesNotWaitForAFullClient`. `serve`: `TestABacklogOfLargeRequestsLeavesRoomForAHold`.

@@ -22,7 +22,9 @@ const (
 	MaxInstructions = 10_000
 	// maxBytesAtOnce bounds the requests that are being served, of which each counts as leastWeight or more.
 	maxBytesAtOnce, leastWeight = 64 << 20, 4 << 10
-	maxDropped                  = 16 * MaxBytes
+	// There are spareBytes more for requests of up to smallBytes, so that a backlog of large ones shuts no hold out.
+	spareBytes, smallBytes = 8 << 20, 64 << 10
+	maxDropped             = 16 * MaxBytes
 	// patience is how long a caller may take to send its request, or to make room for more of the answer.
 	patience = time.Minute
 )

@@ -61,7 +61,7 @@ type handler struct {
 // New returns the handler of some calls. Every request must bear the credential.
 func New(credential string, calls ...Call) http.Handler {
 	describe := Call{Method: http.MethodGet, Path: "/v1/openapi.json", Serve: func(x *Exchange) error { return x.Answer(json.RawMessage(OpenAPI)) }}
-	return &handler{sha256.Sum256([]byte(credential)), append(calls, describe), semaphore.NewWeighted(maxBytesAtOnce)}
+	return &handler{sha256.Sum256([]byte(credential)), append(calls, describe), semaphore.NewWeighted(maxBytesAtOnce + spareBytes)}
 }
 
 func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -121,10 +121,18 @@ type weighedBody struct {
 }
 
 func (b *weighedBody) weigh(weight int64) error {
-	if weight > b.weight && !b.room.TryAcquire(weight-b.weight) {
+	if weight <= b.weight {
+		return nil
+	}
+	spare := int64(0)
+	if weight > smallBytes {
+		spare = spareBytes
+	}
+	if !b.room.TryAcquire(weight - b.weight + spare) {
 		return &Error{Status: http.StatusTooManyRequests, Err: errors.New("too much is on its way already: send this again")}
 	}
-	b.weight = max(b.weight, weight)
+	b.room.Release(spare)
+	b.weight = weight
 	return nil
 }
 

@@ -85,3 +85,17 @@ func TestABodyThatFindsNoRoomIsReadToItsEndBeforeTheAnswer(t *testing.T) {
 	})
 	post(handler, strings.NewReader(text), MaxBytes)
 }
+
+// Bug 1596.
+func TestABacklogOfLargeRequestsLeavesRoomForAHold(t *testing.T) {
+	var handler http.Handler
+	handler = serving(func(x *Exchange) error {
+		if x.ContentLength == MaxBytes && post(handler, strings.NewReader("[]"), MaxBytes).Code == http.StatusTooManyRequests {
+			if code := post(handler, strings.NewReader("[]"), 2).Code; code != http.StatusOK {
+				t.Errorf("a small request gets %d", code)
+			}
+		}
+		return nil
+	})
+	post(handler, strings.NewReader("[]"), MaxBytes)
+}

@@ -278,5 +278,10 @@ func (f *front) Submit(envelopes []*instruction.Envelope, replicated func()) err
 // Flooding implements api.Pool.
 func (f *front) Flooding(envelopes []instruction.Sealed) bool { return f.ledger.Flooding(envelopes) }
 
+// Rationed implements api.Pool.
+func (f *front) Rationed(member uint64, bodies [][]byte) (is bool, places []int) {
+	return f.ledger.Rationed(member, bodies)
+}
+
 // Room implements api.Pool.
 func (f *front) Room(member uint64, load int) bool { return f.ledger.Room(member, load) }

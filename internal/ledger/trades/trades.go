@@ -63,7 +63,7 @@ type UndoLog struct {
 	// passed are the keys that the block's searches for a match took out of the queue: see firstLiveAmong.
 	passed []matchKey
 	// deferred is by member index, and may be shorter than the members: see Deferred.
-	deferred []int
+	deferred []Deferral
 }
 
 // Begin starts a block, which changes its own fork of the register, and the queues.

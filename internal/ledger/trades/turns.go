@@ -8,6 +8,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledger/btree"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/hashtable"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/footprint"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/rule"
 )
 
@@ -252,23 +253,33 @@ func (x *Run) awaitTurn(p *state.Prepared, t *trade, lot state.Lot) instruction.
 	}
 	x.number(t, x.Calendar.DateAt(max(t.due, x.Now)))
 	x.report(nil, t, t.step, instruction.Progress{})
-	x.log.noteDeferred(t.sides[0].Sender)
+	x.log.noteDeferred(t.sides[0].Sender, footprint.Source(&p.Instruction))
 	return state.Reported
 }
 
-func (u *UndoLog) noteDeferred(member uint32) {
-	for len(u.deferred) <= int(member) {
-		u.deferred = append(u.deferred, 0)
-	}
-	u.deferred[member]++
+// A Deferral counts a member's instructions that a block has made await their turn.
+type Deferral struct {
+	Count    int
+	BySource map[footprint.Key]int
 }
 
-// Deferred counts a member's instructions that the block has made await their turn.
-func (u *UndoLog) Deferred(member uint32) int {
+func (u *UndoLog) noteDeferred(member uint32, source footprint.Key) {
+	for len(u.deferred) <= int(member) {
+		u.deferred = append(u.deferred, Deferral{})
+	}
+	d := &u.deferred[member]
+	if d.Count++; d.BySource == nil {
+		d.BySource = map[footprint.Key]int{}
+	}
+	d.BySource[source]++
+}
+
+// Deferred returns a member's Deferral.
+func (u *UndoLog) Deferred(member uint32) Deferral {
 	if int(member) < len(u.deferred) {
 		return u.deferred[member]
 	}
-	return 0
+	return Deferral{}
 }
 
 // takeTurn carries out an instruction that has waited. It reports false if it has only ended a side that was in the way.

@@ -100,6 +100,42 @@ func (s *Server) hasRoom(ctx context.Context, asked *v1.RoomRequest) (has bool) 
 	return s.atDoor.Load() < int64(cores)*ridersBytes && s.usePool(ctx, func() { has = s.backend.Pool.Room(asked.Member, int(asked.Bytes)) }) == nil && has
 }
 
+// rationOn returns nil unless a submission is one member's, and the settlement clock keeps it at the desk.
+func (s *Server) rationOn(ctx context.Context, sent *submission) *v1.Ration {
+	sound := sent.sound()
+	var bodies [][]byte
+	var indexes []uint32
+	for _, a := range sound {
+		if a.sealed.Sender() != sound[0].sealed.Sender() {
+			return nil
+		}
+		for i, body := range a.sealed.Bodies {
+			bodies, indexes = append(bodies, body), append(indexes, uint32(a.first+i))
+		}
+	}
+	if len(bodies) == 0 {
+		return nil
+	}
+	ration := s.ration(ctx, sound[0].sealed.Sender(), bodies)
+	for i, place := range ration.GetIndexes() {
+		ration.Indexes[i] = indexes[place]
+	}
+	return ration
+}
+
+func (s *Server) ration(ctx context.Context, member uint64, bodies [][]byte) *v1.Ration {
+	var is bool
+	var places []int
+	if s.usePool(ctx, func() { is, places = s.backend.Pool.Rationed(member, bodies) }) != nil || !is {
+		return nil
+	}
+	ration := &v1.Ration{Member: member}
+	for _, place := range places {
+		ration.Indexes = append(ration.Indexes, uint32(place))
+	}
+	return ration
+}
+
 func (s *Server) submit(ctx context.Context, envelopes []*instruction.Envelope, replicated func()) (err error) {
 	if ended := s.usePool(ctx, func() { err = s.backend.Pool.Submit(envelopes, replicated) }); ended != nil {
 		return ended

@@ -93,6 +93,8 @@ type Pool interface {
 	Flooding(envelopes []instruction.Sealed) bool
 	// Room reports whether Submit would take so much load from a member.
 	Room(member uint64, load int) bool
+	// Rationed is mempool.Pool.Rationed.
+	Rationed(member uint64, bodies [][]byte) (is bool, places []int)
 }
 
 // Backend is the rest of the node.

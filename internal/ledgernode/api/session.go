@@ -158,6 +158,9 @@ func (s *Server) answer(desk *session, request *v1.SettleRequest, hold func(byte
 	if request.Room != nil {
 		acknowledgement.Full = acknowledgement.Retry != nil || !s.hasRoom(desk.ctx, request.Room)
 	}
+	if acknowledgement.Full && acknowledgement.Retry == nil {
+		acknowledgement.Ration = s.ration(desk.ctx, request.Room.Member, nil)
+	}
 	if acknowledgement.Full || acknowledgement.Retry != nil {
 		wait := uint32(s.appointments.book(connectionOf(desk.ctx).party(), s.backend.Now()).Milliseconds())
 		if acknowledgement.AskAfterMs = wait; acknowledgement.Retry != nil {
@@ -174,6 +177,7 @@ func (s *Server) receive(sent *submission, acknowledgement *v1.Acknowledgement, 
 	desk, catchingUp := sent.session, s.checkServing()
 	if err := s.admit(desk.ctx, sent); err != nil {
 		acknowledgement.Retry = retryLater(err.Error(), overloadPause)
+		acknowledgement.Ration = s.rationOn(desk.ctx, sent)
 		return nil
 	}
 	if catchingUp != nil && sent.hasRejections() {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/footprint"
 )
 
 // While the settlement clock is behind, a transfer that could take a due trade's cover awaits its turn. Blocks can bring those
@@ -17,7 +18,7 @@ import (
 //   - All members together may make only the clock's ration wait in each pair of blocks. One that has had more pays that off
 //     first. So the clock gains on the backlog, and once it has caught up all is forgiven.
 //
-// A member whose instructions don't wait is not rationed.
+// The second rule covers only the instructions that are likely to wait: see sources.go.
 const (
 	// savedRations is how many pairs' rations a member may use at once.
 	savedRations = 4
@@ -37,12 +38,21 @@ type rations struct {
 	// rationed has the members whose instructions have waited, and portion is the most that one pays off in a pair.
 	rationed map[uint64]usage
 	portion  int
+	// sources are by member. They go by executed blocks, and so are ahead of the rest.
+	sources map[uint64]*sources
 }
 
 // A usage is what a member has had beyond its portions, and the part of its latest instructions that had to wait.
 type usage struct {
 	owed int
 	part float64
+}
+
+func (u usage) paying(sum int) usage { return usage{max(u.owed-sum, 0), u.part} }
+
+// allows reports whether more may follow the own that are on their way.
+func (u usage) allows(more, own, portion int) bool {
+	return u.part == 0 || own+more <= fewInstructions || u.owed+int(u.part*float64(own)) < savedRations*portion
 }
 
 // countMayWait counts the bodies that could be refused for lack of room to await their turn. A hold or a revocation never is.
@@ -76,7 +86,10 @@ func (r *rations) advance(next ledger.Backlog) {
 	r.Backlog, r.rationed, r.sent = next, rationed, lines{}
 	r.portion = r.evenPortion()
 	for member, u := range rationed {
-		rationed[member] = usage{max(u.owed-pairs*r.portion, 0), u.part}
+		rationed[member] = u.paying(pairs * r.portion)
+	}
+	for _, s := range r.sources {
+		s.ofNew = s.ofNew.paying(pairs * r.portion)
 	}
 }
 
@@ -92,23 +105,78 @@ func (r *rations) evenPortion() int {
 	return left
 }
 
-// admits reports whether a member may send so many more, if own of its instructions are on their way, and all of everybody's.
+// A traffic is how many of a member's instructions are on their way, and how many of everybody's.
+type traffic struct{ own, all int }
+
+// hasRoom reports whether what waits or is on its way fills less than so many quarters of the room.
+func (r *rations) hasRoom(member uint64, quarters int, t traffic) bool {
+	return r.Room == 0 || 4*(r.Members[member].Now+t.own) < quarters*r.Room && 4*(r.waiting+t.all) < quarters*r.AllRoom
+}
+
+// admits reports whether a member may send so many more, whatever their sources.
 func (r *rations) admits(member uint64, more, own, all int) bool {
 	quarters := 2
 	if more <= fewInstructions {
 		quarters = 3
 	}
-	if r.Room > 0 && (4*(r.Members[member].Now+own) >= quarters*r.Room || 4*(r.waiting+all) >= quarters*r.AllRoom) {
-		return false
-	}
-	u := r.rationed[member]
-	return u.part == 0 || own+more <= fewInstructions || u.owed+int(u.part*float64(own)) < savedRations*r.portion
+	return r.hasRoom(member, quarters, traffic{own, all}) && r.rationed[member].allows(more, own, r.portion)
 }
 
-// clockAdmits reports whether the settlement clock has room for so many more of a member's instructions.
-func (p *Pool) clockAdmits(member uint64, more int) bool {
+// admitsBodies is admits, but looks at the sources if it must. So many relays may each take as much at the same time.
+func (r *rations) admitsBodies(member uint64, bodies [][]byte, t traffic, relays int) bool {
+	more := countMayWait(bodies)
+	if more == 0 || r.admits(member, more, t.own, t.all) {
+		return true
+	}
+	s := r.sources[member]
+	rationed, anyHasSource := s.sift(bodies)
+	if len(rationed) > 0 || anyHasSource && s != nil && !s.ofNew.allows(more, t.own, r.portion) {
+		return false
+	}
+	// A rationed source may fill half of the room by itself, so the others have the third quarter too.
+	mayFillMore := !anyHasSource || s != nil && s.hasHeavy
+	return r.hasRoom(member, 2, t) || more <= fewInstructions && r.hasRoom(member, 3, t) ||
+		mayFillMore && r.hasRoom(member, 3, traffic{t.own + relays*more, t.all + relays*more})
+}
+
+// noteDeferred takes what a block that is not yet final has made wait, given what is on its way. It begins a ration a second sooner
+// than the final block would, and a second's flood takes the clock two more to carry out.
+func (r *rations) noteDeferred(all ledger.Deferrals, coming lines) {
+	if all == nil || r.sources == nil {
+		r.sources = map[uint64]*sources{}
+	}
+	for member, d := range all {
+		u := r.rationed[member]
+		u.part = max(u.part, float64(d.Count)/float64(max(coming.byPayer[member], d.Count)))
+		if r.rationed[member] = u; r.sources[member] == nil {
+			r.sources[member] = &sources{waits: map[footprint.Key]int{}}
+		}
+		r.sources[member].note(d.BySource, coming.byPayer[member], r.Ration)
+	}
+}
+
+func (p *Pool) trafficOf(member uint64) traffic {
 	coming, queued := &p.shelf.mayWait, &p.submissions.queuedMayWait
-	return p.rations.admits(member, more, coming.byPayer[member]+p.queues()*queued.byPayer[member], coming.total+p.queues()*queued.total)
+	return traffic{coming.byPayer[member] + p.queues()*queued.byPayer[member], coming.total + p.queues()*queued.total}
+}
+
+// clockAdmits reports whether the settlement clock has room for so many more of a member's instructions, whatever their sources.
+func (p *Pool) clockAdmits(member uint64, more int) bool {
+	t := p.trafficOf(member)
+	return p.rations.admits(member, more, t.own, t.all)
+}
+
+// Rationed reports whether the settlement clock keeps these bodies of a member's at the desk, and gives the place of the first from
+// each rationed source. With no bodies, it reports whether that may befall any of the member's.
+func (p *Pool) Rationed(member uint64, bodies [][]byte) (is bool, places []int) {
+	if len(bodies) == 0 {
+		return !p.clockAdmits(member, fewInstructions+1), nil
+	}
+	if p.rations.admitsBodies(member, bodies, p.trafficOf(member), p.queues()) {
+		return false, nil
+	}
+	places, _ = p.rations.sources[member].sift(bodies)
+	return true, places
 }
 
 // followBacklog takes each final block's height. The ledger may be ahead, since it makes several blocks final at once.
@@ -118,12 +186,5 @@ func (p *Pool) followBacklog(height uint64) {
 	}
 }
 
-// Deferred takes how many of each member's instructions a block that is not yet final has made wait. It begins a ration a
-// second sooner than the final block would, and a second's flood takes the clock two more to carry out.
-func (p *Pool) Deferred(counts map[uint64]int) {
-	for member, count := range counts {
-		u := p.rations.rationed[member]
-		u.part = max(u.part, float64(count)/float64(max(p.shelf.mayWait.byPayer[member], count)))
-		p.rations.rationed[member] = u
-	}
-}
+// Deferred takes ledger.Ledger.Deferred, after each executed block.
+func (p *Pool) Deferred(all ledger.Deferrals) { p.rations.noteDeferred(all, p.shelf.mayWait) }

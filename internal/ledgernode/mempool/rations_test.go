@@ -1,12 +1,13 @@
 package mempool
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger"
-	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/footprint"
 )
 
 // taken counts a member's instructions that some relay has taken.
@@ -68,18 +69,63 @@ func TestOnlyThoseWhoseInstructionsWaitAreRationedAndOnlyUntilTheClockHasCaughtU
 	}
 }
 
-// The member's payments have waited. The backlog could not change its deliveries, which would miss a cut-off at the desk.
-func TestARationedMembersDeliveriesThatWouldNotWaitAreTaken(t *testing.T) {
-	if openbug.Fails(t, 1596, "the deliveries are left at the desk") {
-		return
+func bodiesFrom(count int, in instruction.Instruction, account string) ([][]byte, footprint.Key) {
+	in.Ref, in.From, in.To = "R", instruction.Account{Member: 1, ID: account}, instruction.Account{Member: 2, ID: "A"}
+	body, _ := instruction.Split(in.Encode())
+	return slices.Repeat([][]byte{body}, count), footprint.Source(&in)
+}
+
+var (
+	aPayment  = instruction.Instruction{Kind: instruction.Pay, Currency: "USD", Amount: 1}
+	aDelivery = instruction.Instruction{Kind: instruction.FOP, ISIN: "US0378331005", Quantity: 1}
+)
+
+// makeWait has the next pair of blocks make so many of member 1's wait.
+func (r *rations) makeWait(count int, source footprint.Key) {
+	next := r.Backlog
+	next.Height, next.Members = r.Height+2, map[uint64]ledger.Waiting{1: {Now: r.Members[1].Now + count, Begun: r.Members[1].Begun + count}}
+	if count > 0 {
+		r.noteDeferred(ledger.Deferrals{1: {Count: count, BySource: map[footprint.Key]int{source: count}}}, lines{})
 	}
-	const member = 1
+	r.noteSent([]label{{payer: 1, mayWait: count}})
+	r.advance(next)
+}
+
+// The member's payments have waited. The backlog could not change its deliveries, which would miss a cut-off at the desk (bug 1596).
+func TestARationedMembersDeliveriesThatWouldNotWaitAreTaken(t *testing.T) {
+	payments, source := bodiesFrom(50, aPayment, "PAYS")
+	deliveries, _ := bodiesFrom(50, aDelivery, "PAYS")
+	others, _ := bodiesFrom(50, aPayment, "HOUSE")
+	cancels, _ := bodiesFrom(50, instruction.Instruction{Kind: instruction.Cancel, By: 1, Target: "T"}, "")
+	for _, room := range []int{250_000, 1 << 20} {
+		var r rations
+		r.advance(ledger.Backlog{Ration: 8333, Room: room, AllRoom: 4 * room})
+		r.makeWait(140_000, source)
+		admits := func(bodies [][]byte) bool { return r.admitsBodies(1, bodies, traffic{}, 4) }
+		if !admits(deliveries) || !admits(others) || !admits(cancels) {
+			t.Errorf("with room for %d, what would not wait is left at the desk", room)
+		}
+		if admits(payments) || admits(append(deliveries, payments[0])) {
+			t.Errorf("with room for %d, more payments are taken", room)
+		}
+	}
+}
+
+func TestAFloodFromEverNewAccountsIsRationedToo(t *testing.T) {
 	var r rations
-	r.noteSent([]label{{payer: member, mayWait: 140_000}})
-	r.advance(ledger.Backlog{Height: 2, Ration: 8333, Members: map[uint64]ledger.Waiting{member: {Now: 140_000, Begun: 140_000}}})
-	deliveries := slices.Repeat([][]byte{{byte(instruction.FOP)}}, 50)
-	if !r.admits(member, countMayWait(deliveries), 0, 0) {
-		t.Error("the deliveries are left at the desk")
+	r.advance(ledger.Backlog{Ration: 8333})
+	taken := 0
+	const pairs, flood = 100, 50_000
+	for pair := range pairs {
+		if payments, source := bodiesFrom(flood, aPayment, fmt.Sprint("A", pair)); r.admitsBodies(1, payments, traffic{}, 4) {
+			taken += flood
+			r.makeWait(flood, source)
+		} else {
+			r.makeWait(0, 0)
+		}
+	}
+	if taken > pairs*r.Ration+(freeSurprises+2)*flood || taken < pairs*r.Ration/2 {
+		t.Errorf("%d have waited in %d pairs", taken, pairs)
 	}
 }
 

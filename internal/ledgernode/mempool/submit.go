@@ -61,7 +61,8 @@ func (p *Pool) Submit(now time.Time, envelopes []*instruction.Envelope, replicat
 // signatures are checked. An envelope that the relay has already takes no room, so a desk can always send it again to get
 // the receipt.
 func (p *Pool) Flooding(envelopes []instruction.Sealed) bool {
-	var addressed, bare, memory, mayWait lines
+	var addressed, bare, memory lines
+	fresh := map[uint64][][]byte{}
 	for _, e := range envelopes {
 		memory.add(payerOf(e.Sender()), memoryFor(e))
 		switch k := keyOf(e.Contents); {
@@ -72,13 +73,17 @@ func (p *Pool) Flooding(envelopes []instruction.Sealed) bool {
 		default:
 			bare.add(payerOf(e.Sender()), e.Load()+framingLoad)
 		}
-		mayWait.add(payerOf(e.Sender()), countMayWait(e.Bodies))
+		if payer := payerOf(e.Sender()); fresh[payer] == nil {
+			fresh[payer] = slices.Clip(e.Bodies)
+		} else {
+			fresh[payer] = append(fresh[payer], e.Bodies...)
+		}
 	}
 	if !p.submissions.hasMemoryFor(memory) {
 		return true
 	}
-	for payer, count := range mayWait.byPayer {
-		if !p.clockAdmits(payer, count) {
+	for payer, bodies := range fresh {
+		if !p.rations.admitsBodies(payer, bodies, p.trafficOf(payer), p.queues()) {
 			return true
 		}
 	}

@@ -168,5 +168,8 @@ func (f *forwarder) release(p *passage, key copyKey) {
 // here.
 func (f *forwarder) Flooding([]instruction.Sealed) bool { return false }
 
+// Rationed implements api.Pool.
+func (f *forwarder) Rationed(uint64, [][]byte) (is bool, places []int) { return false, nil }
+
 // Room implements api.Pool.
 func (f *forwarder) Room(uint64, int) bool { return true }

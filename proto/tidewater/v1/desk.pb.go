@@ -1476,7 +1476,9 @@ type Acknowledgement struct {
 	// With `full` or `retry`: how long to wait before asking for `room` again. It grows with the number of members that are asking.
 	AskAfterMs uint32 `protobuf:"varint,11,opt,name=ask_after_ms,json=askAfterMs,proto3" json:"ask_after_ms,omitempty"`
 	// The node's time, in Unix milliseconds. A caller whose own clock is earlier judges by this whether a block is fresh.
-	ClockMs       int64 `protobuf:"varint,12,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
+	ClockMs int64 `protobuf:"varint,12,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
+	// With `full` or `retry`, if the cause is the settlement clock. The member's other instructions may still be taken.
+	Ration        *Ration `protobuf:"bytes,13,opt,name=ration,proto3" json:"ration,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1581,6 +1583,68 @@ func (x *Acknowledgement) GetClockMs() int64 {
 	return 0
 }
 
+func (x *Acknowledgement) GetRation() *Ration {
+	if x != nil {
+		return x.Ration
+	}
+	return nil
+}
+
+// Ration says that some of a member's instructions must stay at the desk (docs/specification/network.md).
+type Ration struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Member uint64                 `protobuf:"varint,1,opt,name=member,proto3" json:"member,omitempty"`
+	// With `retry`: the index in the submission of the first instruction from each rationed source. It is empty if no source is
+	// singled out.
+	Indexes       []uint32 `protobuf:"varint,2,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ration) Reset() {
+	*x = Ration{}
+	mi := &file_tidewater_v1_desk_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ration) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ration) ProtoMessage() {}
+
+func (x *Ration) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_desk_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ration.ProtoReflect.Descriptor instead.
+func (*Ration) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Ration) GetMember() uint64 {
+	if x != nil {
+		return x.Member
+	}
+	return 0
+}
+
+func (x *Ration) GetIndexes() []uint32 {
+	if x != nil {
+		return x.Indexes
+	}
+	return nil
+}
+
 // FinalReceipts holds receipts that share one final block, and so one proof.
 type FinalReceipts struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1597,7 +1661,7 @@ type FinalReceipts struct {
 
 func (x *FinalReceipts) Reset() {
 	*x = FinalReceipts{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[13]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1609,7 +1673,7 @@ func (x *FinalReceipts) String() string {
 func (*FinalReceipts) ProtoMessage() {}
 
 func (x *FinalReceipts) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[13]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1622,7 +1686,7 @@ func (x *FinalReceipts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalReceipts.ProtoReflect.Descriptor instead.
 func (*FinalReceipts) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{13}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FinalReceipts) GetFinality() []byte {
@@ -1674,7 +1738,7 @@ type SharedProof struct {
 
 func (x *SharedProof) Reset() {
 	*x = SharedProof{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[14]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1686,7 +1750,7 @@ func (x *SharedProof) String() string {
 func (*SharedProof) ProtoMessage() {}
 
 func (x *SharedProof) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[14]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1699,7 +1763,7 @@ func (x *SharedProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SharedProof.ProtoReflect.Descriptor instead.
 func (*SharedProof) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{14}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SharedProof) GetSubmissions() []uint64 {
@@ -1758,7 +1822,7 @@ type SubmissionReceipt struct {
 
 func (x *SubmissionReceipt) Reset() {
 	*x = SubmissionReceipt{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[15]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1770,7 +1834,7 @@ func (x *SubmissionReceipt) String() string {
 func (*SubmissionReceipt) ProtoMessage() {}
 
 func (x *SubmissionReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[15]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1783,7 +1847,7 @@ func (x *SubmissionReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmissionReceipt.ProtoReflect.Descriptor instead.
 func (*SubmissionReceipt) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{15}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SubmissionReceipt) GetSubmission() uint64 {
@@ -1830,7 +1894,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[16]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1842,7 +1906,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[16]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1855,7 +1919,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{16}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetStatusRequest) GetRefs() []string {
@@ -1900,7 +1964,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[17]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1912,7 +1976,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[17]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1925,7 +1989,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{17}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetStatusResponse) GetStatuses() []*InstructionStatus {
@@ -1962,7 +2026,7 @@ type GetAuthorisationRequest struct {
 
 func (x *GetAuthorisationRequest) Reset() {
 	*x = GetAuthorisationRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[18]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1974,7 +2038,7 @@ func (x *GetAuthorisationRequest) String() string {
 func (*GetAuthorisationRequest) ProtoMessage() {}
 
 func (x *GetAuthorisationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[18]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1987,7 +2051,7 @@ func (x *GetAuthorisationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAuthorisationRequest.ProtoReflect.Descriptor instead.
 func (*GetAuthorisationRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{18}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetAuthorisationRequest) GetSender() uint64 {
@@ -2024,7 +2088,7 @@ type GetAuthorisationResponse struct {
 
 func (x *GetAuthorisationResponse) Reset() {
 	*x = GetAuthorisationResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[19]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2036,7 +2100,7 @@ func (x *GetAuthorisationResponse) String() string {
 func (*GetAuthorisationResponse) ProtoMessage() {}
 
 func (x *GetAuthorisationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[19]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2049,7 +2113,7 @@ func (x *GetAuthorisationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAuthorisationResponse.ProtoReflect.Descriptor instead.
 func (*GetAuthorisationResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{19}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetAuthorisationResponse) GetAuthorisation() []byte {
@@ -2079,7 +2143,7 @@ type GetAdmissionRequest struct {
 
 func (x *GetAdmissionRequest) Reset() {
 	*x = GetAdmissionRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[20]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2091,7 +2155,7 @@ func (x *GetAdmissionRequest) String() string {
 func (*GetAdmissionRequest) ProtoMessage() {}
 
 func (x *GetAdmissionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[20]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2104,7 +2168,7 @@ func (x *GetAdmissionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAdmissionRequest.ProtoReflect.Descriptor instead.
 func (*GetAdmissionRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{20}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetAdmissionRequest) GetBic() string {
@@ -2144,7 +2208,7 @@ type GetAdmissionResponse struct {
 
 func (x *GetAdmissionResponse) Reset() {
 	*x = GetAdmissionResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[21]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2156,7 +2220,7 @@ func (x *GetAdmissionResponse) String() string {
 func (*GetAdmissionResponse) ProtoMessage() {}
 
 func (x *GetAdmissionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[21]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2169,7 +2233,7 @@ func (x *GetAdmissionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAdmissionResponse.ProtoReflect.Descriptor instead.
 func (*GetAdmissionResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{21}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetAdmissionResponse) GetReceipt() []byte {
@@ -2216,7 +2280,7 @@ type WatchOutcomesRequest struct {
 
 func (x *WatchOutcomesRequest) Reset() {
 	*x = WatchOutcomesRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[22]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2228,7 +2292,7 @@ func (x *WatchOutcomesRequest) String() string {
 func (*WatchOutcomesRequest) ProtoMessage() {}
 
 func (x *WatchOutcomesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[22]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2241,7 +2305,7 @@ func (x *WatchOutcomesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchOutcomesRequest.ProtoReflect.Descriptor instead.
 func (*WatchOutcomesRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{22}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *WatchOutcomesRequest) GetFromHeight() uint64 {
@@ -2292,7 +2356,7 @@ type WatchOutcomesResponse struct {
 
 func (x *WatchOutcomesResponse) Reset() {
 	*x = WatchOutcomesResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[23]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2304,7 +2368,7 @@ func (x *WatchOutcomesResponse) String() string {
 func (*WatchOutcomesResponse) ProtoMessage() {}
 
 func (x *WatchOutcomesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[23]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2317,7 +2381,7 @@ func (x *WatchOutcomesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchOutcomesResponse.ProtoReflect.Descriptor instead.
 func (*WatchOutcomesResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{23}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *WatchOutcomesResponse) GetBlock() *Block {
@@ -2380,7 +2444,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[24]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2392,7 +2456,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[24]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2405,7 +2469,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{24}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Outcome) GetFields() map[string]string {
@@ -2437,7 +2501,7 @@ type ListPositionsRequest struct {
 
 func (x *ListPositionsRequest) Reset() {
 	*x = ListPositionsRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[25]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2449,7 +2513,7 @@ func (x *ListPositionsRequest) String() string {
 func (*ListPositionsRequest) ProtoMessage() {}
 
 func (x *ListPositionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[25]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2462,7 +2526,7 @@ func (x *ListPositionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPositionsRequest.ProtoReflect.Descriptor instead.
 func (*ListPositionsRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{25}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListPositionsRequest) GetAccount() string {
@@ -2528,7 +2592,7 @@ type ListPositionsResponse struct {
 
 func (x *ListPositionsResponse) Reset() {
 	*x = ListPositionsResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[26]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2540,7 +2604,7 @@ func (x *ListPositionsResponse) String() string {
 func (*ListPositionsResponse) ProtoMessage() {}
 
 func (x *ListPositionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[26]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2553,7 +2617,7 @@ func (x *ListPositionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPositionsResponse.ProtoReflect.Descriptor instead.
 func (*ListPositionsResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{26}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListPositionsResponse) GetStage() Stage {
@@ -2610,7 +2674,7 @@ type GetStatementRequest struct {
 
 func (x *GetStatementRequest) Reset() {
 	*x = GetStatementRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[27]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2622,7 +2686,7 @@ func (x *GetStatementRequest) String() string {
 func (*GetStatementRequest) ProtoMessage() {}
 
 func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[27]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2635,7 +2699,7 @@ func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementRequest.ProtoReflect.Descriptor instead.
 func (*GetStatementRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{27}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetStatementRequest) GetHeight() uint64 {
@@ -2669,7 +2733,7 @@ type GetStatementResponse struct {
 
 func (x *GetStatementResponse) Reset() {
 	*x = GetStatementResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[28]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2681,7 +2745,7 @@ func (x *GetStatementResponse) String() string {
 func (*GetStatementResponse) ProtoMessage() {}
 
 func (x *GetStatementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[28]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2694,7 +2758,7 @@ func (x *GetStatementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementResponse.ProtoReflect.Descriptor instead.
 func (*GetStatementResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{28}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetStatementResponse) GetHeight() uint64 {
@@ -2740,7 +2804,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[29]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2752,7 +2816,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[29]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2765,7 +2829,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{29}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Position) GetAccount() string {
@@ -2808,7 +2872,7 @@ type ListUsersRequest struct {
 
 func (x *ListUsersRequest) Reset() {
 	*x = ListUsersRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[30]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2820,7 +2884,7 @@ func (x *ListUsersRequest) String() string {
 func (*ListUsersRequest) ProtoMessage() {}
 
 func (x *ListUsersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[30]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2833,7 +2897,7 @@ func (x *ListUsersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUsersRequest.ProtoReflect.Descriptor instead.
 func (*ListUsersRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{30}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListUsersRequest) GetFromNumber() uint64 {
@@ -2871,7 +2935,7 @@ type ListUsersResponse struct {
 
 func (x *ListUsersResponse) Reset() {
 	*x = ListUsersResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[31]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2883,7 +2947,7 @@ func (x *ListUsersResponse) String() string {
 func (*ListUsersResponse) ProtoMessage() {}
 
 func (x *ListUsersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[31]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2896,7 +2960,7 @@ func (x *ListUsersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUsersResponse.ProtoReflect.Descriptor instead.
 func (*ListUsersResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{31}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListUsersResponse) GetHeight() uint64 {
@@ -2962,7 +3026,7 @@ type User struct {
 
 func (x *User) Reset() {
 	*x = User{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[32]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2974,7 +3038,7 @@ func (x *User) String() string {
 func (*User) ProtoMessage() {}
 
 func (x *User) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[32]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2987,7 +3051,7 @@ func (x *User) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use User.ProtoReflect.Descriptor instead.
 func (*User) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{32}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *User) GetNumber() uint64 {
@@ -3040,7 +3104,7 @@ type ListOpenTradesRequest struct {
 
 func (x *ListOpenTradesRequest) Reset() {
 	*x = ListOpenTradesRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[33]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3052,7 +3116,7 @@ func (x *ListOpenTradesRequest) String() string {
 func (*ListOpenTradesRequest) ProtoMessage() {}
 
 func (x *ListOpenTradesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[33]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3065,7 +3129,7 @@ func (x *ListOpenTradesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOpenTradesRequest.ProtoReflect.Descriptor instead.
 func (*ListOpenTradesRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{33}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListOpenTradesRequest) GetCounterparty() uint64 {
@@ -3137,7 +3201,7 @@ type ListOpenTradesResponse struct {
 
 func (x *ListOpenTradesResponse) Reset() {
 	*x = ListOpenTradesResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[34]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3149,7 +3213,7 @@ func (x *ListOpenTradesResponse) String() string {
 func (*ListOpenTradesResponse) ProtoMessage() {}
 
 func (x *ListOpenTradesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[34]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3162,7 +3226,7 @@ func (x *ListOpenTradesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOpenTradesResponse.ProtoReflect.Descriptor instead.
 func (*ListOpenTradesResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{34}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListOpenTradesResponse) GetStage() Stage {
@@ -3236,7 +3300,7 @@ type OpenTrade struct {
 
 func (x *OpenTrade) Reset() {
 	*x = OpenTrade{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[35]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3248,7 +3312,7 @@ func (x *OpenTrade) String() string {
 func (*OpenTrade) ProtoMessage() {}
 
 func (x *OpenTrade) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[35]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3261,7 +3325,7 @@ func (x *OpenTrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenTrade.ProtoReflect.Descriptor instead.
 func (*OpenTrade) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{35}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *OpenTrade) GetBody() []byte {
@@ -3364,7 +3428,7 @@ type ListBlocksRequest struct {
 
 func (x *ListBlocksRequest) Reset() {
 	*x = ListBlocksRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[36]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3376,7 +3440,7 @@ func (x *ListBlocksRequest) String() string {
 func (*ListBlocksRequest) ProtoMessage() {}
 
 func (x *ListBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[36]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3389,7 +3453,7 @@ func (x *ListBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBlocksRequest.ProtoReflect.Descriptor instead.
 func (*ListBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{36}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListBlocksRequest) GetFromHeight() uint64 {
@@ -3431,7 +3495,7 @@ type ListBlocksResponse struct {
 
 func (x *ListBlocksResponse) Reset() {
 	*x = ListBlocksResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[37]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3443,7 +3507,7 @@ func (x *ListBlocksResponse) String() string {
 func (*ListBlocksResponse) ProtoMessage() {}
 
 func (x *ListBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[37]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3456,7 +3520,7 @@ func (x *ListBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBlocksResponse.ProtoReflect.Descriptor instead.
 func (*ListBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{37}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListBlocksResponse) GetBlocks() []*ProvenBlock {
@@ -3477,7 +3541,7 @@ type ProvenBlock struct {
 
 func (x *ProvenBlock) Reset() {
 	*x = ProvenBlock{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[38]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3489,7 +3553,7 @@ func (x *ProvenBlock) String() string {
 func (*ProvenBlock) ProtoMessage() {}
 
 func (x *ProvenBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[38]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3502,7 +3566,7 @@ func (x *ProvenBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProvenBlock.ProtoReflect.Descriptor instead.
 func (*ProvenBlock) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{38}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ProvenBlock) GetBlock() *Block {
@@ -3529,7 +3593,7 @@ type ListHandoversRequest struct {
 
 func (x *ListHandoversRequest) Reset() {
 	*x = ListHandoversRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[39]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3541,7 +3605,7 @@ func (x *ListHandoversRequest) String() string {
 func (*ListHandoversRequest) ProtoMessage() {}
 
 func (x *ListHandoversRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[39]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3554,7 +3618,7 @@ func (x *ListHandoversRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHandoversRequest.ProtoReflect.Descriptor instead.
 func (*ListHandoversRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{39}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ListHandoversRequest) GetAfterEpoch() uint32 {
@@ -3576,7 +3640,7 @@ type ListHandoversResponse struct {
 
 func (x *ListHandoversResponse) Reset() {
 	*x = ListHandoversResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[40]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3588,7 +3652,7 @@ func (x *ListHandoversResponse) String() string {
 func (*ListHandoversResponse) ProtoMessage() {}
 
 func (x *ListHandoversResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[40]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3601,7 +3665,7 @@ func (x *ListHandoversResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHandoversResponse.ProtoReflect.Descriptor instead.
 func (*ListHandoversResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{40}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListHandoversResponse) GetHandovers() []*Handover {
@@ -3634,7 +3698,7 @@ type Handover struct {
 
 func (x *Handover) Reset() {
 	*x = Handover{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[41]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3646,7 +3710,7 @@ func (x *Handover) String() string {
 func (*Handover) ProtoMessage() {}
 
 func (x *Handover) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[41]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3659,7 +3723,7 @@ func (x *Handover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handover.ProtoReflect.Descriptor instead.
 func (*Handover) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{41}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Handover) GetEpoch() uint32 {
@@ -3698,7 +3762,7 @@ type WatchBlocksRequest struct {
 
 func (x *WatchBlocksRequest) Reset() {
 	*x = WatchBlocksRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[42]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3710,7 +3774,7 @@ func (x *WatchBlocksRequest) String() string {
 func (*WatchBlocksRequest) ProtoMessage() {}
 
 func (x *WatchBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[42]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3723,7 +3787,7 @@ func (x *WatchBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchBlocksRequest.ProtoReflect.Descriptor instead.
 func (*WatchBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{42}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{43}
 }
 
 // WatchBlocksResponse holds reports in the order that the node made them. The
@@ -3738,7 +3802,7 @@ type WatchBlocksResponse struct {
 
 func (x *WatchBlocksResponse) Reset() {
 	*x = WatchBlocksResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[43]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3750,7 +3814,7 @@ func (x *WatchBlocksResponse) String() string {
 func (*WatchBlocksResponse) ProtoMessage() {}
 
 func (x *WatchBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[43]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3763,7 +3827,7 @@ func (x *WatchBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchBlocksResponse.ProtoReflect.Descriptor instead.
 func (*WatchBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{43}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *WatchBlocksResponse) GetBlocks() []*Block {
@@ -3781,7 +3845,7 @@ type GetNetworkRequest struct {
 
 func (x *GetNetworkRequest) Reset() {
 	*x = GetNetworkRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[44]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3793,7 +3857,7 @@ func (x *GetNetworkRequest) String() string {
 func (*GetNetworkRequest) ProtoMessage() {}
 
 func (x *GetNetworkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[44]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3806,7 +3870,7 @@ func (x *GetNetworkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNetworkRequest.ProtoReflect.Descriptor instead.
 func (*GetNetworkRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{44}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{45}
 }
 
 type GetNetworkResponse struct {
@@ -3855,7 +3919,7 @@ type GetNetworkResponse struct {
 
 func (x *GetNetworkResponse) Reset() {
 	*x = GetNetworkResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[45]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3867,7 +3931,7 @@ func (x *GetNetworkResponse) String() string {
 func (*GetNetworkResponse) ProtoMessage() {}
 
 func (x *GetNetworkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[45]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3880,7 +3944,7 @@ func (x *GetNetworkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNetworkResponse.ProtoReflect.Descriptor instead.
 func (*GetNetworkResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{45}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *GetNetworkResponse) GetChainId() string {
@@ -4048,7 +4112,7 @@ type Builds struct {
 
 func (x *Builds) Reset() {
 	*x = Builds{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[46]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4060,7 +4124,7 @@ func (x *Builds) String() string {
 func (*Builds) ProtoMessage() {}
 
 func (x *Builds) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[46]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4073,7 +4137,7 @@ func (x *Builds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Builds.ProtoReflect.Descriptor instead.
 func (*Builds) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{46}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Builds) GetOwn() string {
@@ -4126,7 +4190,7 @@ type BuildInUse struct {
 
 func (x *BuildInUse) Reset() {
 	*x = BuildInUse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[47]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4138,7 +4202,7 @@ func (x *BuildInUse) String() string {
 func (*BuildInUse) ProtoMessage() {}
 
 func (x *BuildInUse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[47]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4151,7 +4215,7 @@ func (x *BuildInUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildInUse.ProtoReflect.Descriptor instead.
 func (*BuildInUse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{47}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *BuildInUse) GetName() string {
@@ -4199,7 +4263,7 @@ type SettlementClock struct {
 
 func (x *SettlementClock) Reset() {
 	*x = SettlementClock{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[48]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4211,7 +4275,7 @@ func (x *SettlementClock) String() string {
 func (*SettlementClock) ProtoMessage() {}
 
 func (x *SettlementClock) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[48]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4224,7 +4288,7 @@ func (x *SettlementClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettlementClock.ProtoReflect.Descriptor instead.
 func (*SettlementClock) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{48}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *SettlementClock) GetTime() uint64 {
@@ -4273,7 +4337,7 @@ type Proposal struct {
 
 func (x *Proposal) Reset() {
 	*x = Proposal{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[49]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4285,7 +4349,7 @@ func (x *Proposal) String() string {
 func (*Proposal) ProtoMessage() {}
 
 func (x *Proposal) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[49]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4298,7 +4362,7 @@ func (x *Proposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
 func (*Proposal) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{49}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Proposal) GetEpoch() uint32 {
@@ -4355,7 +4419,7 @@ type CatchUp struct {
 
 func (x *CatchUp) Reset() {
 	*x = CatchUp{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[50]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4367,7 +4431,7 @@ func (x *CatchUp) String() string {
 func (*CatchUp) ProtoMessage() {}
 
 func (x *CatchUp) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[50]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4380,7 +4444,7 @@ func (x *CatchUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUp.ProtoReflect.Descriptor instead.
 func (*CatchUp) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{50}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *CatchUp) GetFetchedHeight() uint64 {
@@ -4407,7 +4471,7 @@ type ListEvidenceRequest struct {
 
 func (x *ListEvidenceRequest) Reset() {
 	*x = ListEvidenceRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[51]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4419,7 +4483,7 @@ func (x *ListEvidenceRequest) String() string {
 func (*ListEvidenceRequest) ProtoMessage() {}
 
 func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[51]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4432,7 +4496,7 @@ func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceRequest.ProtoReflect.Descriptor instead.
 func (*ListEvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{51}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ListEvidenceRequest) GetSkip() uint32 {
@@ -4454,7 +4518,7 @@ type ListEvidenceResponse struct {
 
 func (x *ListEvidenceResponse) Reset() {
 	*x = ListEvidenceResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[52]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4466,7 +4530,7 @@ func (x *ListEvidenceResponse) String() string {
 func (*ListEvidenceResponse) ProtoMessage() {}
 
 func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[52]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4479,7 +4543,7 @@ func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceResponse.ProtoReflect.Descriptor instead.
 func (*ListEvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{52}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ListEvidenceResponse) GetEvidence() []*Evidence {
@@ -4511,7 +4575,7 @@ type Evidence struct {
 
 func (x *Evidence) Reset() {
 	*x = Evidence{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[53]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4523,7 +4587,7 @@ func (x *Evidence) String() string {
 func (*Evidence) ProtoMessage() {}
 
 func (x *Evidence) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[53]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4536,7 +4600,7 @@ func (x *Evidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
 func (*Evidence) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{53}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Evidence) GetValidator() uint32 {
@@ -4665,7 +4729,7 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\task_again\x18\x04 \x01(\x04H\x00R\baskAgain\x12,\n" +
 	"\x04tail\x18\x05 \x01(\v2\x16.tidewater.v1.TailPageH\x00R\x04tail\x12\x14\n" +
 	"\x04busy\x18\x06 \x01(\bH\x00R\x04busyB\a\n" +
-	"\x05event\"\xc5\x04\n" +
+	"\x05event\"\xf3\x04\n" +
 	"\x0fAcknowledgement\x12\x1e\n" +
 	"\n" +
 	"submission\x18\x01 \x01(\x04R\n" +
@@ -4683,13 +4747,17 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	" \x01(\bR\x04full\x12 \n" +
 	"\fask_after_ms\x18\v \x01(\rR\n" +
 	"askAfterMs\x12\x19\n" +
-	"\bclock_ms\x18\f \x01(\x03R\aclockMs\x1aW\n" +
+	"\bclock_ms\x18\f \x01(\x03R\aclockMs\x12,\n" +
+	"\x06ration\x18\r \x01(\v2\x14.tidewater.v1.RationR\x06ration\x1aW\n" +
 	"\x0fRejectionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12.\n" +
 	"\x05value\x18\x02 \x01(\v2\x18.tidewater.v1.FieldErrorR\x05value:\x028\x01\x1a<\n" +
 	"\x0eFirstUsesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01J\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xb7\x01\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01J\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\":\n" +
+	"\x06Ration\x12\x16\n" +
+	"\x06member\x18\x01 \x01(\x04R\x06member\x12\x18\n" +
+	"\aindexes\x18\x02 \x03(\rR\aindexes\"\xb7\x01\n" +
 	"\rFinalReceipts\x12\x1a\n" +
 	"\bfinality\x18\x01 \x01(\fR\bfinality\x12;\n" +
 	"\breceipts\x18\x02 \x03(\v2\x1f.tidewater.v1.SubmissionReceiptR\breceipts\x12\x1a\n" +
@@ -5041,7 +5109,7 @@ func file_tidewater_v1_desk_proto_rawDescGZIP() []byte {
 }
 
 var file_tidewater_v1_desk_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_tidewater_v1_desk_proto_msgTypes = make([]protoimpl.MessageInfo, 63)
+var file_tidewater_v1_desk_proto_msgTypes = make([]protoimpl.MessageInfo, 64)
 var file_tidewater_v1_desk_proto_goTypes = []any{
 	(Stage)(0),                       // 0: tidewater.v1.Stage
 	(Reason)(0),                      // 1: tidewater.v1.Reason
@@ -5061,171 +5129,173 @@ var file_tidewater_v1_desk_proto_goTypes = []any{
 	(*SentProof)(nil),                // 15: tidewater.v1.SentProof
 	(*SettleResponse)(nil),           // 16: tidewater.v1.SettleResponse
 	(*Acknowledgement)(nil),          // 17: tidewater.v1.Acknowledgement
-	(*FinalReceipts)(nil),            // 18: tidewater.v1.FinalReceipts
-	(*SharedProof)(nil),              // 19: tidewater.v1.SharedProof
-	(*SubmissionReceipt)(nil),        // 20: tidewater.v1.SubmissionReceipt
-	(*GetStatusRequest)(nil),         // 21: tidewater.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),        // 22: tidewater.v1.GetStatusResponse
-	(*GetAuthorisationRequest)(nil),  // 23: tidewater.v1.GetAuthorisationRequest
-	(*GetAuthorisationResponse)(nil), // 24: tidewater.v1.GetAuthorisationResponse
-	(*GetAdmissionRequest)(nil),      // 25: tidewater.v1.GetAdmissionRequest
-	(*GetAdmissionResponse)(nil),     // 26: tidewater.v1.GetAdmissionResponse
-	(*WatchOutcomesRequest)(nil),     // 27: tidewater.v1.WatchOutcomesRequest
-	(*WatchOutcomesResponse)(nil),    // 28: tidewater.v1.WatchOutcomesResponse
-	(*Outcome)(nil),                  // 29: tidewater.v1.Outcome
-	(*ListPositionsRequest)(nil),     // 30: tidewater.v1.ListPositionsRequest
-	(*ListPositionsResponse)(nil),    // 31: tidewater.v1.ListPositionsResponse
-	(*GetStatementRequest)(nil),      // 32: tidewater.v1.GetStatementRequest
-	(*GetStatementResponse)(nil),     // 33: tidewater.v1.GetStatementResponse
-	(*Position)(nil),                 // 34: tidewater.v1.Position
-	(*ListUsersRequest)(nil),         // 35: tidewater.v1.ListUsersRequest
-	(*ListUsersResponse)(nil),        // 36: tidewater.v1.ListUsersResponse
-	(*User)(nil),                     // 37: tidewater.v1.User
-	(*ListOpenTradesRequest)(nil),    // 38: tidewater.v1.ListOpenTradesRequest
-	(*ListOpenTradesResponse)(nil),   // 39: tidewater.v1.ListOpenTradesResponse
-	(*OpenTrade)(nil),                // 40: tidewater.v1.OpenTrade
-	(*ListBlocksRequest)(nil),        // 41: tidewater.v1.ListBlocksRequest
-	(*ListBlocksResponse)(nil),       // 42: tidewater.v1.ListBlocksResponse
-	(*ProvenBlock)(nil),              // 43: tidewater.v1.ProvenBlock
-	(*ListHandoversRequest)(nil),     // 44: tidewater.v1.ListHandoversRequest
-	(*ListHandoversResponse)(nil),    // 45: tidewater.v1.ListHandoversResponse
-	(*Handover)(nil),                 // 46: tidewater.v1.Handover
-	(*WatchBlocksRequest)(nil),       // 47: tidewater.v1.WatchBlocksRequest
-	(*WatchBlocksResponse)(nil),      // 48: tidewater.v1.WatchBlocksResponse
-	(*GetNetworkRequest)(nil),        // 49: tidewater.v1.GetNetworkRequest
-	(*GetNetworkResponse)(nil),       // 50: tidewater.v1.GetNetworkResponse
-	(*Builds)(nil),                   // 51: tidewater.v1.Builds
-	(*BuildInUse)(nil),               // 52: tidewater.v1.BuildInUse
-	(*SettlementClock)(nil),          // 53: tidewater.v1.SettlementClock
-	(*Proposal)(nil),                 // 54: tidewater.v1.Proposal
-	(*CatchUp)(nil),                  // 55: tidewater.v1.CatchUp
-	(*ListEvidenceRequest)(nil),      // 56: tidewater.v1.ListEvidenceRequest
-	(*ListEvidenceResponse)(nil),     // 57: tidewater.v1.ListEvidenceResponse
-	(*Evidence)(nil),                 // 58: tidewater.v1.Evidence
-	nil,                              // 59: tidewater.v1.InstructionStatus.FieldsEntry
-	nil,                              // 60: tidewater.v1.Acknowledgement.RejectionsEntry
-	nil,                              // 61: tidewater.v1.Acknowledgement.FirstUsesEntry
-	nil,                              // 62: tidewater.v1.SubmissionReceipt.FieldsEntry
-	nil,                              // 63: tidewater.v1.GetAuthorisationResponse.FieldsEntry
-	nil,                              // 64: tidewater.v1.GetAdmissionResponse.FieldsEntry
-	nil,                              // 65: tidewater.v1.Outcome.FieldsEntry
-	nil,                              // 66: tidewater.v1.User.FieldsEntry
-	nil,                              // 67: tidewater.v1.OpenTrade.FieldsEntry
-	(*FeedRequest)(nil),              // 68: tidewater.v1.FeedRequest
-	(*GetBooksRequest)(nil),          // 69: tidewater.v1.GetBooksRequest
-	(*GetForecastRequest)(nil),       // 70: tidewater.v1.GetForecastRequest
-	(*ListAssetsRequest)(nil),        // 71: tidewater.v1.ListAssetsRequest
-	(*ListMembersRequest)(nil),       // 72: tidewater.v1.ListMembersRequest
-	(*ListHolidaysRequest)(nil),      // 73: tidewater.v1.ListHolidaysRequest
-	(*GetGovernanceRequest)(nil),     // 74: tidewater.v1.GetGovernanceRequest
-	(*FeedResponse)(nil),             // 75: tidewater.v1.FeedResponse
-	(*GetBooksResponse)(nil),         // 76: tidewater.v1.GetBooksResponse
-	(*GetForecastResponse)(nil),      // 77: tidewater.v1.GetForecastResponse
-	(*ListAssetsResponse)(nil),       // 78: tidewater.v1.ListAssetsResponse
-	(*ListMembersResponse)(nil),      // 79: tidewater.v1.ListMembersResponse
-	(*ListHolidaysResponse)(nil),     // 80: tidewater.v1.ListHolidaysResponse
-	(*GetGovernanceResponse)(nil),    // 81: tidewater.v1.GetGovernanceResponse
+	(*Ration)(nil),                   // 18: tidewater.v1.Ration
+	(*FinalReceipts)(nil),            // 19: tidewater.v1.FinalReceipts
+	(*SharedProof)(nil),              // 20: tidewater.v1.SharedProof
+	(*SubmissionReceipt)(nil),        // 21: tidewater.v1.SubmissionReceipt
+	(*GetStatusRequest)(nil),         // 22: tidewater.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),        // 23: tidewater.v1.GetStatusResponse
+	(*GetAuthorisationRequest)(nil),  // 24: tidewater.v1.GetAuthorisationRequest
+	(*GetAuthorisationResponse)(nil), // 25: tidewater.v1.GetAuthorisationResponse
+	(*GetAdmissionRequest)(nil),      // 26: tidewater.v1.GetAdmissionRequest
+	(*GetAdmissionResponse)(nil),     // 27: tidewater.v1.GetAdmissionResponse
+	(*WatchOutcomesRequest)(nil),     // 28: tidewater.v1.WatchOutcomesRequest
+	(*WatchOutcomesResponse)(nil),    // 29: tidewater.v1.WatchOutcomesResponse
+	(*Outcome)(nil),                  // 30: tidewater.v1.Outcome
+	(*ListPositionsRequest)(nil),     // 31: tidewater.v1.ListPositionsRequest
+	(*ListPositionsResponse)(nil),    // 32: tidewater.v1.ListPositionsResponse
+	(*GetStatementRequest)(nil),      // 33: tidewater.v1.GetStatementRequest
+	(*GetStatementResponse)(nil),     // 34: tidewater.v1.GetStatementResponse
+	(*Position)(nil),                 // 35: tidewater.v1.Position
+	(*ListUsersRequest)(nil),         // 36: tidewater.v1.ListUsersRequest
+	(*ListUsersResponse)(nil),        // 37: tidewater.v1.ListUsersResponse
+	(*User)(nil),                     // 38: tidewater.v1.User
+	(*ListOpenTradesRequest)(nil),    // 39: tidewater.v1.ListOpenTradesRequest
+	(*ListOpenTradesResponse)(nil),   // 40: tidewater.v1.ListOpenTradesResponse
+	(*OpenTrade)(nil),                // 41: tidewater.v1.OpenTrade
+	(*ListBlocksRequest)(nil),        // 42: tidewater.v1.ListBlocksRequest
+	(*ListBlocksResponse)(nil),       // 43: tidewater.v1.ListBlocksResponse
+	(*ProvenBlock)(nil),              // 44: tidewater.v1.ProvenBlock
+	(*ListHandoversRequest)(nil),     // 45: tidewater.v1.ListHandoversRequest
+	(*ListHandoversResponse)(nil),    // 46: tidewater.v1.ListHandoversResponse
+	(*Handover)(nil),                 // 47: tidewater.v1.Handover
+	(*WatchBlocksRequest)(nil),       // 48: tidewater.v1.WatchBlocksRequest
+	(*WatchBlocksResponse)(nil),      // 49: tidewater.v1.WatchBlocksResponse
+	(*GetNetworkRequest)(nil),        // 50: tidewater.v1.GetNetworkRequest
+	(*GetNetworkResponse)(nil),       // 51: tidewater.v1.GetNetworkResponse
+	(*Builds)(nil),                   // 52: tidewater.v1.Builds
+	(*BuildInUse)(nil),               // 53: tidewater.v1.BuildInUse
+	(*SettlementClock)(nil),          // 54: tidewater.v1.SettlementClock
+	(*Proposal)(nil),                 // 55: tidewater.v1.Proposal
+	(*CatchUp)(nil),                  // 56: tidewater.v1.CatchUp
+	(*ListEvidenceRequest)(nil),      // 57: tidewater.v1.ListEvidenceRequest
+	(*ListEvidenceResponse)(nil),     // 58: tidewater.v1.ListEvidenceResponse
+	(*Evidence)(nil),                 // 59: tidewater.v1.Evidence
+	nil,                              // 60: tidewater.v1.InstructionStatus.FieldsEntry
+	nil,                              // 61: tidewater.v1.Acknowledgement.RejectionsEntry
+	nil,                              // 62: tidewater.v1.Acknowledgement.FirstUsesEntry
+	nil,                              // 63: tidewater.v1.SubmissionReceipt.FieldsEntry
+	nil,                              // 64: tidewater.v1.GetAuthorisationResponse.FieldsEntry
+	nil,                              // 65: tidewater.v1.GetAdmissionResponse.FieldsEntry
+	nil,                              // 66: tidewater.v1.Outcome.FieldsEntry
+	nil,                              // 67: tidewater.v1.User.FieldsEntry
+	nil,                              // 68: tidewater.v1.OpenTrade.FieldsEntry
+	(*FeedRequest)(nil),              // 69: tidewater.v1.FeedRequest
+	(*GetBooksRequest)(nil),          // 70: tidewater.v1.GetBooksRequest
+	(*GetForecastRequest)(nil),       // 71: tidewater.v1.GetForecastRequest
+	(*ListAssetsRequest)(nil),        // 72: tidewater.v1.ListAssetsRequest
+	(*ListMembersRequest)(nil),       // 73: tidewater.v1.ListMembersRequest
+	(*ListHolidaysRequest)(nil),      // 74: tidewater.v1.ListHolidaysRequest
+	(*GetGovernanceRequest)(nil),     // 75: tidewater.v1.GetGovernanceRequest
+	(*FeedResponse)(nil),             // 76: tidewater.v1.FeedResponse
+	(*GetBooksResponse)(nil),         // 77: tidewater.v1.GetBooksResponse
+	(*GetForecastResponse)(nil),      // 78: tidewater.v1.GetForecastResponse
+	(*ListAssetsResponse)(nil),       // 79: tidewater.v1.ListAssetsResponse
+	(*ListMembersResponse)(nil),      // 80: tidewater.v1.ListMembersResponse
+	(*ListHolidaysResponse)(nil),     // 81: tidewater.v1.ListHolidaysResponse
+	(*GetGovernanceResponse)(nil),    // 82: tidewater.v1.GetGovernanceResponse
 }
 var file_tidewater_v1_desk_proto_depIdxs = []int32{
 	0,  // 0: tidewater.v1.Block.stage:type_name -> tidewater.v1.Stage
 	0,  // 1: tidewater.v1.InstructionStatus.stage:type_name -> tidewater.v1.Stage
 	7,  // 2: tidewater.v1.InstructionStatus.rejection:type_name -> tidewater.v1.FieldError
-	59, // 3: tidewater.v1.InstructionStatus.fields:type_name -> tidewater.v1.InstructionStatus.FieldsEntry
+	60, // 3: tidewater.v1.InstructionStatus.fields:type_name -> tidewater.v1.InstructionStatus.FieldsEntry
 	1,  // 4: tidewater.v1.FieldError.reason:type_name -> tidewater.v1.Reason
 	6,  // 5: tidewater.v1.SubmitResponse.statuses:type_name -> tidewater.v1.InstructionStatus
-	18, // 6: tidewater.v1.SubmitResponse.finals:type_name -> tidewater.v1.FinalReceipts
+	19, // 6: tidewater.v1.SubmitResponse.finals:type_name -> tidewater.v1.FinalReceipts
 	13, // 7: tidewater.v1.SettleRequest.tail:type_name -> tidewater.v1.TailRequest
 	12, // 8: tidewater.v1.SettleRequest.room:type_name -> tidewater.v1.RoomRequest
 	15, // 9: tidewater.v1.TailPage.proofs:type_name -> tidewater.v1.SentProof
 	17, // 10: tidewater.v1.SettleResponse.acknowledgement:type_name -> tidewater.v1.Acknowledgement
-	18, // 11: tidewater.v1.SettleResponse.final:type_name -> tidewater.v1.FinalReceipts
+	19, // 11: tidewater.v1.SettleResponse.final:type_name -> tidewater.v1.FinalReceipts
 	14, // 12: tidewater.v1.SettleResponse.tail:type_name -> tidewater.v1.TailPage
 	8,  // 13: tidewater.v1.Acknowledgement.retry:type_name -> tidewater.v1.RetryLater
-	60, // 14: tidewater.v1.Acknowledgement.rejections:type_name -> tidewater.v1.Acknowledgement.RejectionsEntry
-	61, // 15: tidewater.v1.Acknowledgement.first_uses:type_name -> tidewater.v1.Acknowledgement.FirstUsesEntry
-	20, // 16: tidewater.v1.FinalReceipts.receipts:type_name -> tidewater.v1.SubmissionReceipt
-	19, // 17: tidewater.v1.FinalReceipts.shared:type_name -> tidewater.v1.SharedProof
-	62, // 18: tidewater.v1.SubmissionReceipt.fields:type_name -> tidewater.v1.SubmissionReceipt.FieldsEntry
-	6,  // 19: tidewater.v1.GetStatusResponse.statuses:type_name -> tidewater.v1.InstructionStatus
-	63, // 20: tidewater.v1.GetAuthorisationResponse.fields:type_name -> tidewater.v1.GetAuthorisationResponse.FieldsEntry
-	64, // 21: tidewater.v1.GetAdmissionResponse.fields:type_name -> tidewater.v1.GetAdmissionResponse.FieldsEntry
-	5,  // 22: tidewater.v1.WatchOutcomesResponse.block:type_name -> tidewater.v1.Block
-	29, // 23: tidewater.v1.WatchOutcomesResponse.outcomes:type_name -> tidewater.v1.Outcome
-	65, // 24: tidewater.v1.Outcome.fields:type_name -> tidewater.v1.Outcome.FieldsEntry
-	0,  // 25: tidewater.v1.ListPositionsResponse.stage:type_name -> tidewater.v1.Stage
-	34, // 26: tidewater.v1.ListPositionsResponse.positions:type_name -> tidewater.v1.Position
-	37, // 27: tidewater.v1.ListUsersResponse.users:type_name -> tidewater.v1.User
-	66, // 28: tidewater.v1.User.fields:type_name -> tidewater.v1.User.FieldsEntry
-	0,  // 29: tidewater.v1.ListOpenTradesResponse.stage:type_name -> tidewater.v1.Stage
-	40, // 30: tidewater.v1.ListOpenTradesResponse.trades:type_name -> tidewater.v1.OpenTrade
-	2,  // 31: tidewater.v1.OpenTrade.held_by:type_name -> tidewater.v1.Sides
-	2,  // 32: tidewater.v1.OpenTrade.cancellation_requested_by:type_name -> tidewater.v1.Sides
-	67, // 33: tidewater.v1.OpenTrade.fields:type_name -> tidewater.v1.OpenTrade.FieldsEntry
-	43, // 34: tidewater.v1.ListBlocksResponse.blocks:type_name -> tidewater.v1.ProvenBlock
-	5,  // 35: tidewater.v1.ProvenBlock.block:type_name -> tidewater.v1.Block
-	46, // 36: tidewater.v1.ListHandoversResponse.handovers:type_name -> tidewater.v1.Handover
-	5,  // 37: tidewater.v1.WatchBlocksResponse.blocks:type_name -> tidewater.v1.Block
-	3,  // 38: tidewater.v1.GetNetworkResponse.condition:type_name -> tidewater.v1.Condition
-	5,  // 39: tidewater.v1.GetNetworkResponse.attested:type_name -> tidewater.v1.Block
-	5,  // 40: tidewater.v1.GetNetworkResponse.final:type_name -> tidewater.v1.Block
-	55, // 41: tidewater.v1.GetNetworkResponse.catch_up:type_name -> tidewater.v1.CatchUp
-	54, // 42: tidewater.v1.GetNetworkResponse.proposal:type_name -> tidewater.v1.Proposal
-	53, // 43: tidewater.v1.GetNetworkResponse.settlement_clock:type_name -> tidewater.v1.SettlementClock
-	51, // 44: tidewater.v1.GetNetworkResponse.builds:type_name -> tidewater.v1.Builds
-	4,  // 45: tidewater.v1.Builds.clearance:type_name -> tidewater.v1.Clearance
-	52, // 46: tidewater.v1.Builds.in_use:type_name -> tidewater.v1.BuildInUse
-	4,  // 47: tidewater.v1.BuildInUse.clearance:type_name -> tidewater.v1.Clearance
-	58, // 48: tidewater.v1.ListEvidenceResponse.evidence:type_name -> tidewater.v1.Evidence
-	7,  // 49: tidewater.v1.Acknowledgement.RejectionsEntry.value:type_name -> tidewater.v1.FieldError
-	9,  // 50: tidewater.v1.DeskService.Submit:input_type -> tidewater.v1.SubmitRequest
-	11, // 51: tidewater.v1.DeskService.Settle:input_type -> tidewater.v1.SettleRequest
-	21, // 52: tidewater.v1.DeskService.GetStatus:input_type -> tidewater.v1.GetStatusRequest
-	23, // 53: tidewater.v1.DeskService.GetAuthorisation:input_type -> tidewater.v1.GetAuthorisationRequest
-	25, // 54: tidewater.v1.DeskService.GetAdmission:input_type -> tidewater.v1.GetAdmissionRequest
-	68, // 55: tidewater.v1.DeskService.Feed:input_type -> tidewater.v1.FeedRequest
-	69, // 56: tidewater.v1.DeskService.GetBooks:input_type -> tidewater.v1.GetBooksRequest
-	27, // 57: tidewater.v1.DeskService.WatchOutcomes:input_type -> tidewater.v1.WatchOutcomesRequest
-	30, // 58: tidewater.v1.DeskService.ListPositions:input_type -> tidewater.v1.ListPositionsRequest
-	70, // 59: tidewater.v1.DeskService.GetForecast:input_type -> tidewater.v1.GetForecastRequest
-	32, // 60: tidewater.v1.DeskService.GetStatement:input_type -> tidewater.v1.GetStatementRequest
-	38, // 61: tidewater.v1.DeskService.ListOpenTrades:input_type -> tidewater.v1.ListOpenTradesRequest
-	35, // 62: tidewater.v1.DeskService.ListUsers:input_type -> tidewater.v1.ListUsersRequest
-	71, // 63: tidewater.v1.DeskService.ListAssets:input_type -> tidewater.v1.ListAssetsRequest
-	72, // 64: tidewater.v1.DeskService.ListMembers:input_type -> tidewater.v1.ListMembersRequest
-	73, // 65: tidewater.v1.DeskService.ListHolidays:input_type -> tidewater.v1.ListHolidaysRequest
-	41, // 66: tidewater.v1.DeskService.ListBlocks:input_type -> tidewater.v1.ListBlocksRequest
-	44, // 67: tidewater.v1.DeskService.ListHandovers:input_type -> tidewater.v1.ListHandoversRequest
-	47, // 68: tidewater.v1.DeskService.WatchBlocks:input_type -> tidewater.v1.WatchBlocksRequest
-	49, // 69: tidewater.v1.DeskService.GetNetwork:input_type -> tidewater.v1.GetNetworkRequest
-	56, // 70: tidewater.v1.DeskService.ListEvidence:input_type -> tidewater.v1.ListEvidenceRequest
-	74, // 71: tidewater.v1.DeskService.GetGovernance:input_type -> tidewater.v1.GetGovernanceRequest
-	10, // 72: tidewater.v1.DeskService.Submit:output_type -> tidewater.v1.SubmitResponse
-	16, // 73: tidewater.v1.DeskService.Settle:output_type -> tidewater.v1.SettleResponse
-	22, // 74: tidewater.v1.DeskService.GetStatus:output_type -> tidewater.v1.GetStatusResponse
-	24, // 75: tidewater.v1.DeskService.GetAuthorisation:output_type -> tidewater.v1.GetAuthorisationResponse
-	26, // 76: tidewater.v1.DeskService.GetAdmission:output_type -> tidewater.v1.GetAdmissionResponse
-	75, // 77: tidewater.v1.DeskService.Feed:output_type -> tidewater.v1.FeedResponse
-	76, // 78: tidewater.v1.DeskService.GetBooks:output_type -> tidewater.v1.GetBooksResponse
-	28, // 79: tidewater.v1.DeskService.WatchOutcomes:output_type -> tidewater.v1.WatchOutcomesResponse
-	31, // 80: tidewater.v1.DeskService.ListPositions:output_type -> tidewater.v1.ListPositionsResponse
-	77, // 81: tidewater.v1.DeskService.GetForecast:output_type -> tidewater.v1.GetForecastResponse
-	33, // 82: tidewater.v1.DeskService.GetStatement:output_type -> tidewater.v1.GetStatementResponse
-	39, // 83: tidewater.v1.DeskService.ListOpenTrades:output_type -> tidewater.v1.ListOpenTradesResponse
-	36, // 84: tidewater.v1.DeskService.ListUsers:output_type -> tidewater.v1.ListUsersResponse
-	78, // 85: tidewater.v1.DeskService.ListAssets:output_type -> tidewater.v1.ListAssetsResponse
-	79, // 86: tidewater.v1.DeskService.ListMembers:output_type -> tidewater.v1.ListMembersResponse
-	80, // 87: tidewater.v1.DeskService.ListHolidays:output_type -> tidewater.v1.ListHolidaysResponse
-	42, // 88: tidewater.v1.DeskService.ListBlocks:output_type -> tidewater.v1.ListBlocksResponse
-	45, // 89: tidewater.v1.DeskService.ListHandovers:output_type -> tidewater.v1.ListHandoversResponse
-	48, // 90: tidewater.v1.DeskService.WatchBlocks:output_type -> tidewater.v1.WatchBlocksResponse
-	50, // 91: tidewater.v1.DeskService.GetNetwork:output_type -> tidewater.v1.GetNetworkResponse
-	57, // 92: tidewater.v1.DeskService.ListEvidence:output_type -> tidewater.v1.ListEvidenceResponse
-	81, // 93: tidewater.v1.DeskService.GetGovernance:output_type -> tidewater.v1.GetGovernanceResponse
-	72, // [72:94] is the sub-list for method output_type
-	50, // [50:72] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	61, // 14: tidewater.v1.Acknowledgement.rejections:type_name -> tidewater.v1.Acknowledgement.RejectionsEntry
+	62, // 15: tidewater.v1.Acknowledgement.first_uses:type_name -> tidewater.v1.Acknowledgement.FirstUsesEntry
+	18, // 16: tidewater.v1.Acknowledgement.ration:type_name -> tidewater.v1.Ration
+	21, // 17: tidewater.v1.FinalReceipts.receipts:type_name -> tidewater.v1.SubmissionReceipt
+	20, // 18: tidewater.v1.FinalReceipts.shared:type_name -> tidewater.v1.SharedProof
+	63, // 19: tidewater.v1.SubmissionReceipt.fields:type_name -> tidewater.v1.SubmissionReceipt.FieldsEntry
+	6,  // 20: tidewater.v1.GetStatusResponse.statuses:type_name -> tidewater.v1.InstructionStatus
+	64, // 21: tidewater.v1.GetAuthorisationResponse.fields:type_name -> tidewater.v1.GetAuthorisationResponse.FieldsEntry
+	65, // 22: tidewater.v1.GetAdmissionResponse.fields:type_name -> tidewater.v1.GetAdmissionResponse.FieldsEntry
+	5,  // 23: tidewater.v1.WatchOutcomesResponse.block:type_name -> tidewater.v1.Block
+	30, // 24: tidewater.v1.WatchOutcomesResponse.outcomes:type_name -> tidewater.v1.Outcome
+	66, // 25: tidewater.v1.Outcome.fields:type_name -> tidewater.v1.Outcome.FieldsEntry
+	0,  // 26: tidewater.v1.ListPositionsResponse.stage:type_name -> tidewater.v1.Stage
+	35, // 27: tidewater.v1.ListPositionsResponse.positions:type_name -> tidewater.v1.Position
+	38, // 28: tidewater.v1.ListUsersResponse.users:type_name -> tidewater.v1.User
+	67, // 29: tidewater.v1.User.fields:type_name -> tidewater.v1.User.FieldsEntry
+	0,  // 30: tidewater.v1.ListOpenTradesResponse.stage:type_name -> tidewater.v1.Stage
+	41, // 31: tidewater.v1.ListOpenTradesResponse.trades:type_name -> tidewater.v1.OpenTrade
+	2,  // 32: tidewater.v1.OpenTrade.held_by:type_name -> tidewater.v1.Sides
+	2,  // 33: tidewater.v1.OpenTrade.cancellation_requested_by:type_name -> tidewater.v1.Sides
+	68, // 34: tidewater.v1.OpenTrade.fields:type_name -> tidewater.v1.OpenTrade.FieldsEntry
+	44, // 35: tidewater.v1.ListBlocksResponse.blocks:type_name -> tidewater.v1.ProvenBlock
+	5,  // 36: tidewater.v1.ProvenBlock.block:type_name -> tidewater.v1.Block
+	47, // 37: tidewater.v1.ListHandoversResponse.handovers:type_name -> tidewater.v1.Handover
+	5,  // 38: tidewater.v1.WatchBlocksResponse.blocks:type_name -> tidewater.v1.Block
+	3,  // 39: tidewater.v1.GetNetworkResponse.condition:type_name -> tidewater.v1.Condition
+	5,  // 40: tidewater.v1.GetNetworkResponse.attested:type_name -> tidewater.v1.Block
+	5,  // 41: tidewater.v1.GetNetworkResponse.final:type_name -> tidewater.v1.Block
+	56, // 42: tidewater.v1.GetNetworkResponse.catch_up:type_name -> tidewater.v1.CatchUp
+	55, // 43: tidewater.v1.GetNetworkResponse.proposal:type_name -> tidewater.v1.Proposal
+	54, // 44: tidewater.v1.GetNetworkResponse.settlement_clock:type_name -> tidewater.v1.SettlementClock
+	52, // 45: tidewater.v1.GetNetworkResponse.builds:type_name -> tidewater.v1.Builds
+	4,  // 46: tidewater.v1.Builds.clearance:type_name -> tidewater.v1.Clearance
+	53, // 47: tidewater.v1.Builds.in_use:type_name -> tidewater.v1.BuildInUse
+	4,  // 48: tidewater.v1.BuildInUse.clearance:type_name -> tidewater.v1.Clearance
+	59, // 49: tidewater.v1.ListEvidenceResponse.evidence:type_name -> tidewater.v1.Evidence
+	7,  // 50: tidewater.v1.Acknowledgement.RejectionsEntry.value:type_name -> tidewater.v1.FieldError
+	9,  // 51: tidewater.v1.DeskService.Submit:input_type -> tidewater.v1.SubmitRequest
+	11, // 52: tidewater.v1.DeskService.Settle:input_type -> tidewater.v1.SettleRequest
+	22, // 53: tidewater.v1.DeskService.GetStatus:input_type -> tidewater.v1.GetStatusRequest
+	24, // 54: tidewater.v1.DeskService.GetAuthorisation:input_type -> tidewater.v1.GetAuthorisationRequest
+	26, // 55: tidewater.v1.DeskService.GetAdmission:input_type -> tidewater.v1.GetAdmissionRequest
+	69, // 56: tidewater.v1.DeskService.Feed:input_type -> tidewater.v1.FeedRequest
+	70, // 57: tidewater.v1.DeskService.GetBooks:input_type -> tidewater.v1.GetBooksRequest
+	28, // 58: tidewater.v1.DeskService.WatchOutcomes:input_type -> tidewater.v1.WatchOutcomesRequest
+	31, // 59: tidewater.v1.DeskService.ListPositions:input_type -> tidewater.v1.ListPositionsRequest
+	71, // 60: tidewater.v1.DeskService.GetForecast:input_type -> tidewater.v1.GetForecastRequest
+	33, // 61: tidewater.v1.DeskService.GetStatement:input_type -> tidewater.v1.GetStatementRequest
+	39, // 62: tidewater.v1.DeskService.ListOpenTrades:input_type -> tidewater.v1.ListOpenTradesRequest
+	36, // 63: tidewater.v1.DeskService.ListUsers:input_type -> tidewater.v1.ListUsersRequest
+	72, // 64: tidewater.v1.DeskService.ListAssets:input_type -> tidewater.v1.ListAssetsRequest
+	73, // 65: tidewater.v1.DeskService.ListMembers:input_type -> tidewater.v1.ListMembersRequest
+	74, // 66: tidewater.v1.DeskService.ListHolidays:input_type -> tidewater.v1.ListHolidaysRequest
+	42, // 67: tidewater.v1.DeskService.ListBlocks:input_type -> tidewater.v1.ListBlocksRequest
+	45, // 68: tidewater.v1.DeskService.ListHandovers:input_type -> tidewater.v1.ListHandoversRequest
+	48, // 69: tidewater.v1.DeskService.WatchBlocks:input_type -> tidewater.v1.WatchBlocksRequest
+	50, // 70: tidewater.v1.DeskService.GetNetwork:input_type -> tidewater.v1.GetNetworkRequest
+	57, // 71: tidewater.v1.DeskService.ListEvidence:input_type -> tidewater.v1.ListEvidenceRequest
+	75, // 72: tidewater.v1.DeskService.GetGovernance:input_type -> tidewater.v1.GetGovernanceRequest
+	10, // 73: tidewater.v1.DeskService.Submit:output_type -> tidewater.v1.SubmitResponse
+	16, // 74: tidewater.v1.DeskService.Settle:output_type -> tidewater.v1.SettleResponse
+	23, // 75: tidewater.v1.DeskService.GetStatus:output_type -> tidewater.v1.GetStatusResponse
+	25, // 76: tidewater.v1.DeskService.GetAuthorisation:output_type -> tidewater.v1.GetAuthorisationResponse
+	27, // 77: tidewater.v1.DeskService.GetAdmission:output_type -> tidewater.v1.GetAdmissionResponse
+	76, // 78: tidewater.v1.DeskService.Feed:output_type -> tidewater.v1.FeedResponse
+	77, // 79: tidewater.v1.DeskService.GetBooks:output_type -> tidewater.v1.GetBooksResponse
+	29, // 80: tidewater.v1.DeskService.WatchOutcomes:output_type -> tidewater.v1.WatchOutcomesResponse
+	32, // 81: tidewater.v1.DeskService.ListPositions:output_type -> tidewater.v1.ListPositionsResponse
+	78, // 82: tidewater.v1.DeskService.GetForecast:output_type -> tidewater.v1.GetForecastResponse
+	34, // 83: tidewater.v1.DeskService.GetStatement:output_type -> tidewater.v1.GetStatementResponse
+	40, // 84: tidewater.v1.DeskService.ListOpenTrades:output_type -> tidewater.v1.ListOpenTradesResponse
+	37, // 85: tidewater.v1.DeskService.ListUsers:output_type -> tidewater.v1.ListUsersResponse
+	79, // 86: tidewater.v1.DeskService.ListAssets:output_type -> tidewater.v1.ListAssetsResponse
+	80, // 87: tidewater.v1.DeskService.ListMembers:output_type -> tidewater.v1.ListMembersResponse
+	81, // 88: tidewater.v1.DeskService.ListHolidays:output_type -> tidewater.v1.ListHolidaysResponse
+	43, // 89: tidewater.v1.DeskService.ListBlocks:output_type -> tidewater.v1.ListBlocksResponse
+	46, // 90: tidewater.v1.DeskService.ListHandovers:output_type -> tidewater.v1.ListHandoversResponse
+	49, // 91: tidewater.v1.DeskService.WatchBlocks:output_type -> tidewater.v1.WatchBlocksResponse
+	51, // 92: tidewater.v1.DeskService.GetNetwork:output_type -> tidewater.v1.GetNetworkResponse
+	58, // 93: tidewater.v1.DeskService.ListEvidence:output_type -> tidewater.v1.ListEvidenceResponse
+	82, // 94: tidewater.v1.DeskService.GetGovernance:output_type -> tidewater.v1.GetGovernanceResponse
+	73, // [73:95] is the sub-list for method output_type
+	51, // [51:73] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_tidewater_v1_desk_proto_init() }
@@ -5247,18 +5317,18 @@ func file_tidewater_v1_desk_proto_init() {
 		(*SettleResponse_Tail)(nil),
 		(*SettleResponse_Busy)(nil),
 	}
-	file_tidewater_v1_desk_proto_msgTypes[16].OneofWrappers = []any{}
-	file_tidewater_v1_desk_proto_msgTypes[26].OneofWrappers = []any{}
-	file_tidewater_v1_desk_proto_msgTypes[29].OneofWrappers = []any{}
-	file_tidewater_v1_desk_proto_msgTypes[33].OneofWrappers = []any{}
-	file_tidewater_v1_desk_proto_msgTypes[45].OneofWrappers = []any{}
+	file_tidewater_v1_desk_proto_msgTypes[17].OneofWrappers = []any{}
+	file_tidewater_v1_desk_proto_msgTypes[27].OneofWrappers = []any{}
+	file_tidewater_v1_desk_proto_msgTypes[30].OneofWrappers = []any{}
+	file_tidewater_v1_desk_proto_msgTypes[34].OneofWrappers = []any{}
+	file_tidewater_v1_desk_proto_msgTypes[46].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tidewater_v1_desk_proto_rawDesc), len(file_tidewater_v1_desk_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   63,
+			NumMessages:   64,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

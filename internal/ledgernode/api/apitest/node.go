@@ -208,6 +208,9 @@ func (n *Node) Flooding(envelopes []instruction.Sealed) bool {
 	return n.fault.Load() == Overloaded && slices.ContainsFunc(encoded, func(one []byte) bool { return len(one) > 0 })
 }
 
+// Rationed implements api.Pool.
+func (n *Node) Rationed(uint64, [][]byte) (is bool, places []int) { return false, nil }
+
 // Room implements api.Pool.
 func (n *Node) Room(uint64, int) bool { return n.fault.Load() != Overloaded }
 
