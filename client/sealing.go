@@ -112,6 +112,7 @@ func (c *Client) seal(items []*item) (sealed []*item, answers []answer) {
 	if len(items) == 0 || items[0].envelope != nil {
 		return items, answers
 	}
+	dateReleases(items)
 	return c.sealByClass(items, make([]*item, 0, len(items)), answers)
 }
 
@@ -124,26 +125,10 @@ func (c *Client) sealByClass(items, sealed []*item, answers []answer) ([]*item, 
 		for count < len(items) && items[count].class == items[0].class && !items[0].class.alone && count != items[0].class.most {
 			count++
 		}
-		count = beforeAReleaseIsPostdated(items[:count])
 		sealed, answers = c.sealTogether(items[:count], sealed, answers)
 		items = items[count:]
 	}
 	return sealed, answers
-}
-
-// releaseSlack is how much later than its submission a release may be dated, in milliseconds. Only a backlog gathers for longer.
-const releaseSlack = 1000
-
-// beforeAReleaseIsPostdated returns how many of a class's items may share an envelope, which has the time of its last. With a
-// later time, a release could lift a hold that came while it waited here.
-func beforeAReleaseIsPostdated(items []*item) int {
-	first := slices.IndexFunc(items, func(it *item) bool { return it.draft.Kind == instruction.Release })
-	for i := first + 1; first >= 0 && items[0].class.asOf == 0 && i < len(items); i++ {
-		if items[i].submittedAt > items[first].submittedAt+releaseSlack {
-			return i
-		}
-	}
-	return len(items)
 }
 
 // sealTogether signs drafts in as few envelopes as can be. It appends each either to sealed, or to answers.

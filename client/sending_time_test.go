@@ -2,6 +2,7 @@ package client
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -78,14 +79,14 @@ func TestAReleaseInABacklogIsNotSignedWithALaterRowsTime(t *testing.T) {
 	c.simulation = &Simulation{Now: func() time.Time { return now }, After: func(time.Duration, func()) {}}
 	given := map[string]int64{}
 	for i, kind := range []instruction.Kind{instruction.Cancel, instruction.Release, instruction.Cancel, instruction.Release, instruction.Cancel} {
-		in := &instruction.Instruction{Kind: kind, By: 1, Ref: fmt.Sprint(i), Target: "T"}
+		in := &instruction.Instruction{Kind: kind, By: 1, Ref: fmt.Sprint(i), Target: fmt.Sprint("T", i)}
 		must.Succeed(t, c.Submit(t.Context(), in, func(*receipt.Ending, error) {}, SignWith(payer)))
 		given[in.Ref], now = now.UnixMilli(), now.Add(5*time.Second)
 	}
 	sealed, _ := c.seal(c.overtaking.unsealed[0].items)
-	for i, it := range sealed {
-		if in := it.instruction(); in.Ref != fmt.Sprint(i) || in.Kind == instruction.Release && in.SignedAt() != given[in.Ref] {
-			t.Errorf("row %d is %s, signed %d ms late", i, in.Ref, in.SignedAt()-given[in.Ref])
+	for _, it := range sealed {
+		if in := it.instruction(); in.SignedAt() < given[in.Ref] || in.Kind == instruction.Release && in.SignedAt() != given[in.Ref] {
+			t.Errorf("row %s is signed %d ms late", in.Ref, in.SignedAt()-given[in.Ref])
 		}
 	}
 	if len(sealed) != len(given) {
@@ -109,5 +110,39 @@ func TestAnOldHoldIsWithheldOnlyBehindItsOwnTrade(t *testing.T) {
 	}
 	if withheld != "RH" {
 		t.Errorf("it withholds %q", withheld)
+	}
+}
+
+// Bug 1855. Envelopes may arrive in any order.
+func TestWhatIsGatheredAboutOneTradeSharesAnEnvelopeAndPostdatesNoRelease(t *testing.T) {
+	for seed := range uint64(300) {
+		random, c, now := rand.New(rand.NewPCG(seed, 1855)), offlineClient(), time.UnixMilli(1_800_000_000_000)
+		c.ctx, c.network = t.Context(), c.table.network
+		c.simulation = &Simulation{Now: func() time.Time { return now }, After: func(time.Duration, func()) {}}
+		given := map[string]int64{}
+		for i := range 12 {
+			kind := []instruction.Kind{instruction.Hold, instruction.Release, instruction.Cancel}[random.IntN(3)]
+			in, done := &instruction.Instruction{Kind: kind, By: 1, Ref: fmt.Sprintf("%02d", i), Target: fmt.Sprint("T", random.IntN(4))}, func(*receipt.Receipt, error) {}
+			if given[in.Ref] = now.UnixMilli(); random.IntN(3) == 0 {
+				must.Succeed(t, c.SubmitAsOf(t.Context(), in, now, done, SignWith(payer)))
+			} else {
+				must.Succeed(t, c.SubmitForFirst(t.Context(), in, done, SignWith(payer)))
+			}
+			now = now.Add(time.Duration(random.IntN(900)) * time.Millisecond)
+		}
+		sealed, _ := c.seal(c.gatherings[platform{sender: 1}].items)
+		last := map[string]*item{}
+		for _, it := range sealed {
+			in := it.instruction()
+			if before := last[in.Target]; before != nil && (before.envelope != it.envelope || before.instruction().Ref > in.Ref) {
+				t.Fatalf("seed %d: %s may pass an earlier request about %s", seed, in.Ref, in.Target)
+			}
+			if last[in.Target] = it; in.Kind == instruction.Release && in.SignedAt() > given[in.Ref]+releaseSlack {
+				t.Fatalf("seed %d: %s is signed %d ms late", seed, in.Ref, in.SignedAt()-given[in.Ref])
+			}
+		}
+		if len(sealed) != len(given) {
+			t.Fatalf("seed %d: %d are sealed", seed, len(sealed))
+		}
 	}
 }

@@ -1196,6 +1196,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1833](bugs/bug-1833-a-replay-could-start-from-a-lost-chain.md) | `build replay` could start from a checkpoint of a lost chain | mended |
 | [1834](bugs/bug-1834-bucket-check-fails-after-a-restart.md) | after a restart from a backup, `bucket check` called a sound bucket damaged | mended |
 | [1835](bugs/bug-1835-no-restart-during-a-change-that-no-ledger-has.md) | no restart could be drafted if every ledger was lost during a change of the table | mended |
+| [1836](bugs/bug-1836-a-restart-undid-an-upgrade-in-silence.md) | a restart from a backup undid an upgrade, and its signers were not told | mended |
 | [1840](bugs/bug-1840-a-stranger-measured-a-waiting-redemption.md) | a stranger could measure a change of supply that awaited its turn | mended |
 | [1841](bugs/bug-1841-a-payment-started-with-a-readers-key.md) | the agent started a payment with a key that could not pay | mended |
 | [1842](bugs/bug-1842-a-cut-off-after-the-days-change.md) | a cut-off could be set after the day's change | mended |
@@ -1204,6 +1205,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1852](bugs/bug-1852-a-payment-had-yesterdays-date-after-a-stall.md) | after a stall over the change of day, a payment had the day before as its date | mended |
 | [1853](bugs/bug-1853-an-agent-needed-an-archive-for-its-refs.md) | without an archive the agent stopped paying once the ledger had forgotten its first refs | mended |
 | [1854](bugs/bug-1854-a-repeated-file-scanned-its-history-many-times.md) | with one relay in reach, a repeated file of open trades took minutes | mended |
+| [1855](bugs/bug-1855-serve-reordered-a-hold-and-a-release.md) | `serve` sent a hold and a release of one trade out of order | mended |
 
 | What no design can mend | |
 |---|---|

@@ -33,3 +33,26 @@ func TestAFileWithAReleaseIsSignedAsOfWhenItWasGiven(t *testing.T) {
 		}))
 	})
 }
+
+// Bug 1851.
+func TestInOrderAReleaseIsOnlyAsLateAsALineThatMayHaveHeldItsTrade(t *testing.T) {
+	type in = instruction.Instruction
+	given := time.Unix(1_800_000_000, 0)
+	for want, before := range map[int][]in{
+		0: {{Kind: instruction.Release, Target: "U"}, {Kind: instruction.Pay}, {Kind: instruction.Hold, Target: "U"}},
+		1: {{Kind: instruction.Hold, Target: "T"}, {Kind: instruction.Pay}},
+		2: {{Kind: instruction.Pay}, {Kind: instruction.Cancel, Target: "COVER"}, {Kind: instruction.Pay}},
+	} {
+		var lines []Line
+		for _, each := range append(before, in{Kind: instruction.Release, Target: "T"}) {
+			lines = append(lines, Line{Instruction: each})
+		}
+		d, asOf := newDates(lines, Options{InOrder: true, GivenAt: given}), time.Time{}
+		for i := range lines {
+			asOf = d.next(&lines[i].Instruction, given.Add(time.Duration(i)*time.Minute))
+		}
+		if asOf.Sub(given) != time.Duration(want)*time.Minute {
+			t.Errorf("it is signed as of %v after the file, and not %d minutes", asOf.Sub(given), want)
+		}
+	}
+}

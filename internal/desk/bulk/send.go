@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/client"
@@ -31,7 +30,7 @@ type Options struct {
 	// Patience is how long to go on without any answer.
 	Patience time.Duration
 	// GivenAt, unless it is zero, is when the lines were handed over. If they have a release they are signed as of then, so that
-	// it lifts no hold that has come since. In order, that goes only for the first line.
+	// it lifts no hold that has come since.
 	GivenAt time.Time
 	// Progress is told now and then how many lines have been answered.
 	Progress func(answered int)
@@ -109,15 +108,15 @@ func Send(ctx context.Context, c *client.Client, lines []Line, options Options, 
 	}
 	answers := make(chan Answer, min(window, len(lines)))
 	silence, ticks := time.NewTimer(options.Patience), time.Tick(progressInterval)
-	hasRelease := slices.ContainsFunc(lines, func(line Line) bool { return line.Instruction.Kind == instruction.Release })
+	dates := newDates(lines, options)
 	for sent, answered := 0, 0; answered < len(lines); {
 		for ; sent < min(answered+window, len(lines)); sent++ {
 			index, in := sent, lines[sent].Instruction
 			in.Expiry = time.Now().Add(options.Life).UnixMilli()
 			done := func(r *receipt.Receipt, err error) { answers <- Answer{index, r, err} }
 			var err error
-			if hasRelease && !options.GivenAt.IsZero() && (!options.InOrder || index == 0) {
-				err = c.SubmitAsOf(ctx, &in, options.GivenAt, done, sign(lines[index].signers...))
+			if asOf := dates.next(&in, time.Now()); !asOf.IsZero() {
+				err = c.SubmitAsOf(ctx, &in, asOf, done, sign(lines[index].signers...))
 			} else {
 				err = c.SubmitForFirst(ctx, &in, done, sign(lines[index].signers...))
 			}

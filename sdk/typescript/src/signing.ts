@@ -30,17 +30,41 @@ async function cosign(chainId: Uint8Array, order: Order): Promise<Copy[]> {
 async function sealInParts(chainId: Uint8Array, orders: Order[]): Promise<Copy[]> {
   const most = Math.min(orders.length, ...orders.map((order) => order.mostInEnvelope));
   const copies: Copy[] = [];
-  for (let first = 0; first < orders.length; first += most) copies.push(...await sealOrders(chainId, orders.slice(first, first + most)));
+  for (const [datedMs, part] of byTime(orders)) {
+    for (let first = 0; first < part.length; first += most) copies.push(...await sealOrders(chainId, part.slice(first, first + most), datedMs));
+  }
   return copies;
 }
 
-/** sealOrders gives the time at which the last was submitted. A later one would keep a desk with a fast clock waiting afresh for each copy. */
-async function sealOrders(chainId: Uint8Array, orders: Order[]): Promise<Copy[]> {
-  const [keys, signedAt] = [keysOf(orders[0]), BigInt(Math.max(...orders.map(({ submittedAtMs }) => submittedAtMs)))];
-  const signatures = keys.map((key) => signingOf(key, signedAt));
+/** How much later than its submission a release may be dated. Only a backlog keeps orders for longer. */
+const releaseSlackMs = 1000;
+
+/**
+ * byTime parts orders so that no release gets a much later order's time, with which it could lift a hold that came meanwhile.
+ * Parts may arrive in any order, so all that is about one trade stays in the earliest. Each has the latest time that it may give.
+ */
+export function byTime(orders: Order[]): [number, Order[]][] {
+  const spans = [{ untilMs: Infinity, orders: [] as Order[] }];
+  const spanOf = new Map<string, (typeof spans)[number]>();
+  for (const order of orders) {
+    const { terms } = order.instruction;
+    if (order.submittedAtMs > spans[spans.length - 1].untilMs) spans.push({ untilMs: Infinity, orders: [] });
+    const target = "target" in terms ? terms.target : undefined;
+    const subject = (typeof target === "object" ? target.ref : target) || terms.ref;
+    const span = spanOf.get(subject) ?? spans[spans.length - 1];
+    spanOf.set(subject, span).get(subject)!.orders.push(order);
+    if (terms.kind === "RELEASE") span.untilMs = Math.min(span.untilMs, order.submittedAtMs + releaseSlackMs);
+  }
+  return spans.map(({ untilMs, orders: part }) => [untilMs, part]);
+}
+
+/** sealOrders gives the time at which the last was submitted, or datedMs. A later one would keep a desk with a fast clock waiting afresh for each copy. */
+async function sealOrders(chainId: Uint8Array, orders: Order[], datedMs: number): Promise<Copy[]> {
+  const [keys, lastMs] = [keysOf(orders[0]), Math.max(...orders.map(({ submittedAtMs }) => submittedAtMs))];
+  const signatures = keys.map((key) => signingOf(key, BigInt(Math.min(lastMs, datedMs))));
   let next = 0;
   return (await seal(chainId, orders.map(({ instruction }) => ({ ...instruction, signatures })), keys)).flatMap(({ bytes, count }) => {
-    const envelope = { encoded: toBase64(bytes), count, sentAtMs: signedAt };
+    const envelope = { encoded: toBase64(bytes), count, sentAtMs: BigInt(lastMs) };
     return Array.from({ length: count }, (_, index) => ({ order: orders[next++], envelope, index }));
   });
 }

@@ -2,6 +2,8 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { ed25519 } from "@noble/curves/ed25519.js";
+import type { Order } from "../src/order.js";
+import { byTime } from "../src/signing.js";
 import { Client, Invalid, type Rights, type Terms, Verifier, decodeInstruction, encodeInstruction, sign, signerFromFile, signerFromSeed, validate } from "../src/index.js";
 import { seal } from "../src/envelope.js";
 import { postBy } from "../src/transport.js";
@@ -191,4 +193,11 @@ test("an UNLOCK gives bonds away only if its draft says so", async () => {
   for (const secret of [{}, { secret: undefined }]) await assert.rejects(sign(chainId, { terms: { ...unlock, ...secret }, expiry }, signer(5n)), /either a secret/);
   await assert.rejects(sign(chainId, { terms: { ...unlock, secret: new Uint8Array(32) }, unpaid: true, expiry }, signer(5n)), /either a secret/);
   assert.deepEqual((await sign(chainId, { terms: unlock, unpaid: true, expiry }, signer(5n))).terms, unlock);
+});
+
+// Bug 1851.
+test("a release is not dated by a much later order, and stays with the others about its trade", () => {
+  const order = (submittedAtMs: number, kind: string, target: string) => ({ submittedAtMs, instruction: { terms: { kind, ref: `${kind}-${submittedAtMs}`, target } } }) as unknown as Order;
+  const parts = byTime([order(0, "RELEASE", "S"), order(500, "CANCEL", "T"), order(5000, "HOLD", "S"), order(6000, "CANCEL", "U")]);
+  assert.deepEqual(parts.map(([datedMs, part]) => [datedMs, part.map(({ submittedAtMs }) => submittedAtMs)]), [[1000, [0, 500, 5000]], [Infinity, [6000]]]);
 });

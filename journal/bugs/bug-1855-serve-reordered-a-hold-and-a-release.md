@@ -1,0 +1,13 @@
+# Bug 1855: `serve` sent a hold and a release of one trade out of order
+
+**Found by** an independent model-run test of the fix of [bug 1851](bug-1851-a-waiting-release-was-signed-late.md), which caused it. No release had it.
+
+**How it showed.** In a stall, `serve` was given a release and then a hold. The hold ran first, and in version 4 the release lifted it.
+
+**Cause.** The release had a time of its own, and so an envelope of its own. Envelopes may land in any order.
+
+**Fix.** All that is gathered about one trade shares an envelope, with the earliest time that any of it needs. And a small request that has just been given is signed like any other.
+
+**Cost.** A second release of a trade, behind a first in one backlog, has the first one's time. So it is cancelled if a hold from elsewhere came between them.
+
+**Test.** `TestWhatIsGatheredAboutOneTradeSharesAnEnvelopeAndPostdatesNoRelease`.
