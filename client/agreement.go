@@ -20,39 +20,24 @@ type agreement[Answer any] struct {
 // block, so honest nodes differ if a block becomes final between their answers. More nodes are then asked, or the same
 // nodes again.
 //
-// The listing is fresh, and never older than a block that the client has seen final. ask is given an allowance (see pages.go),
-// which grows only when credible nodes have gone over it.
-func agreed[Listing any](ctx context.Context, c *Client, ask func(_ context.Context, _ *Connection, allowance int) (_ Listing, height uint64, _ error),
+// The listing is fresh, and never older than a block that the client has seen final. For one of many pages, see pages.go.
+func agreed[Listing any](ctx context.Context, c *Client, ask func(context.Context, *Connection) (_ Listing, height uint64, _ error),
 	same func(a, b Listing) bool) (agreement[Listing], error) {
 	if err := c.awaitFresh(ctx); err != nil {
 		return agreement[Listing]{}, err
 	}
-	allowance := firstAllowance
 	return untilAnswered(ctx, func() (found agreement[Listing], _ error) {
 		seen, err := c.knownFinal(ctx)
 		if err != nil {
 			return found, err
 		}
-		allowed := allowance
-		askFresh := func(ctx context.Context, n *Connection) (*Listing, error) {
-			listing, height, err := ask(ctx, n, allowed)
-			if err == errOverAllowance {
-				return nil, nil
-			}
+		return agreedOnce(ctx, c, func(ctx context.Context, n *Connection) (Listing, error) {
+			listing, height, err := ask(ctx, n)
 			if err == nil && height < seen {
 				err = errBehind(n, height, seen)
 			}
-			return &listing, err
-		}
-		listing, err := agreedOnce(ctx, c, askFresh, func(a, b *Listing) bool { return a == b || a != nil && b != nil && same(*a, *b) })
-		if err != nil {
-			return found, err
-		}
-		if listing.answer == nil {
-			allowance *= 4
-			return found, errOverAllowance
-		}
-		return agreement[Listing]{*listing.answer, listing.nodes}, nil
+			return listing, err
+		}, same)
 	})
 }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"math/big"
-	"slices"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
@@ -66,26 +65,42 @@ type AnnouncedPayout struct {
 // Forecast covers today and so many business days after it, for one cash account or else for all. It is the word of credible
 // nodes. A user that is limited to some accounts is refused.
 func (c *Client) Forecast(ctx context.Context, signer instruction.Signer, days uint32, account string) (Forecast, error) {
-	found, err := agreed(ctx, c, func(ctx context.Context, n *Connection, allowance int) (f Forecast, _ uint64, err error) {
-		if ctx, err = n.as(ctx, signer); err != nil {
-			return f, 0, err
+	all, _, err := pagedListing[forecastRow]{ask: func(ctx context.Context, n *Connection, token []byte) (none page[forecastRow], _ error) {
+		ctx, err := n.as(ctx, signer)
+		if err != nil {
+			return none, err
 		}
-		f.Days, f.Payouts = []ForecastDay{}, []AnnouncedPayout{}
-		f.Height, err = readPages(allowance, func(token []byte) (page, int, error) {
-			said, err := n.tradePages().GetForecast(ctx, &v1.GetForecastRequest{Days: days, Account: account, PageToken: token})
-			if err == nil && !f.add(said) {
-				err = fmt.Errorf("%w: a forecast is malformed", ErrForged)
-			}
-			return said, len(f.Days), err
-		})
-		return f, f.Height, err
-	}, func(a, b Forecast) bool {
-		return a.Today == b.Today && slices.Equal(a.Days, b.Days) && slices.Equal(a.Payouts, b.Payouts)
-	})
-	return found.answer, err
+		said, err := n.tradePages().GetForecast(ctx, &v1.GetForecastRequest{Days: days, Account: account, PageToken: token})
+		if err != nil {
+			return none, err
+		}
+		rows, isValid := forecastRows(said)
+		if !isValid {
+			return none, fmt.Errorf("%w: a forecast is malformed", ErrForged)
+		}
+		return page[forecastRow]{height: said.Height, rows: rows, next: said.NextPageToken}, nil
+	}}.agreed(ctx, c)
+	if err != nil {
+		return Forecast{}, err
+	}
+	f := Forecast{Height: all.height, Days: make([]ForecastDay, 0, len(all.rows)), Payouts: []AnnouncedPayout{}}
+	for _, row := range all.rows {
+		switch row := row.(type) {
+		case instruction.Date:
+			f.Today = row
+		case ForecastDay:
+			f.Days = append(f.Days, row)
+		case AnnouncedPayout:
+			f.Payouts = append(f.Payouts, row)
+		}
+	}
+	return f, nil
 }
 
-func (f *Forecast) add(page *v1.GetForecastResponse) (isValid bool) {
+// A forecastRow is today's date, a ForecastDay or an AnnouncedPayout.
+type forecastRow any
+
+func forecastRows(page *v1.GetForecastResponse) (rows []forecastRow, isValid bool) {
 	isValid = true
 	date := func(text string) instruction.Date {
 		date, err := instruction.ParseDate(text)
@@ -96,9 +111,9 @@ func (f *Forecast) add(page *v1.GetForecastResponse) (isValid bool) {
 		isValid = isValid && len(text) < 64 && Sum(text).Big() != nil
 		return Sum(text)
 	}
-	f.Today = date(page.Today)
+	rows = append(rows, date(page.Today))
 	for _, d := range page.Days {
-		f.Days = append(f.Days, ForecastDay{d.Account, d.Currency, date(d.Date), sum(d.Opening), sum(d.TradesIn), sum(d.TradesOut), sum(d.PayoutsIn), sum(d.PayoutsOut),
+		rows = append(rows, ForecastDay{d.Account, d.Currency, date(d.Date), sum(d.Opening), sum(d.TradesIn), sum(d.TradesOut), sum(d.PayoutsIn), sum(d.PayoutsOut),
 			sum(d.Swept), sum(d.Closing), sum(d.Shortfall), sum(d.PendingIn), sum(d.PendingOut)})
 	}
 	for _, p := range page.Payouts {
@@ -106,7 +121,7 @@ func (f *Forecast) add(page *v1.GetForecastResponse) (isValid bool) {
 		if p.RecordDate != "" {
 			listed.RecordDate = date(p.RecordDate)
 		}
-		f.Payouts = append(f.Payouts, listed)
+		rows = append(rows, listed)
 	}
-	return isValid
+	return rows, isValid
 }

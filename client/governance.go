@@ -13,7 +13,7 @@ import (
 // Governance returns what credible nodes say of the change that is under way, of who holds which role, and of the
 // members that are about to be given a new key. The sentences that describe the amendments are left out.
 func (c *Client) Governance(ctx context.Context) (*v1.GetGovernanceResponse, error) {
-	found, err := agreed(ctx, c, func(ctx context.Context, n *Connection, _ int) (*v1.GetGovernanceResponse, uint64, error) {
+	found, err := agreed(ctx, c, func(ctx context.Context, n *Connection) (*v1.GetGovernanceResponse, uint64, error) {
 		response, err := n.service().GetGovernance(ctx, &v1.GetGovernanceRequest{})
 		if err == nil { // Nodes that run different releases may word these sentences differently.
 			response.ChangeInWords, response.WaitingInWords = nil, nil

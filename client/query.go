@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -218,46 +217,49 @@ type AccountStatement struct {
 // Positions returns the signer's positions as credible nodes give them. Like every read that has no proof, it
 // is fresh or fails with ErrStale.
 func (c *Client) Positions(ctx context.Context, signer instruction.Signer) (AccountStatement, error) {
-	found, err := agreed(ctx, c, func(ctx context.Context, n *Connection, allowance int) (AccountStatement, uint64, error) {
-		statement, err := n.positions(ctx, signer, allowance)
-		return statement, statement.Height, err
-	}, func(a, b AccountStatement) bool {
-		return a.Height == b.Height && slices.Equal(a.Positions, b.Positions)
-	})
-	if others := found.nodes.Len() - 1; others > 0 {
-		found.answer.Validator += fmt.Sprintf(" and %d more", others)
+	return c.PositionsIn(ctx, signer, "")
+}
+
+// PositionsIn is Positions for one account, and nodes read no other. The empty name stands for all.
+func (c *Client) PositionsIn(ctx context.Context, signer instruction.Signer, account string) (AccountStatement, error) {
+	all, nodes, err := listingOfPositions(signer, account).agreed(ctx, c)
+	if err != nil {
+		return AccountStatement{}, err
 	}
-	return found.answer, err
+	statement := statementOf(all)
+	if others := nodes.Len() - 1; others > 0 {
+		statement.Validator += fmt.Sprintf(" and %d more", others)
+	}
+	return statement, nil
 }
 
 // Positions returns the signer's positions according to this node. That they are fresh is its word too.
 func (n *Connection) Positions(ctx context.Context, signer instruction.Signer) (AccountStatement, error) {
-	return n.positions(context.WithValue(ctx, nodeJudgesKey{}, freshnessOf(ctx).asked), signer, math.MaxInt)
+	all, err := listingOfPositions(signer, "").from(context.WithValue(ctx, nodeJudgesKey{}, freshnessOf(ctx).asked), n)
+	return statementOf(all), err
 }
 
-func (n *Connection) positions(ctx context.Context, signer instruction.Signer, allowance int) (AccountStatement, error) {
-	ctx, err := n.as(ctx, signer)
-	if err != nil {
-		return AccountStatement{}, err
-	}
-	positions := []Position{}
-	height, err := readPages(allowance, func(token []byte) (page, int, error) {
-		response, err := n.service().ListPositions(ctx, &v1.ListPositionsRequest{PageToken: token})
-		for _, position := range response.GetPositions() {
-			if position.Account == "" || position.Asset == "" {
-				return nil, 0, fmt.Errorf("%w: a position of nothing", ErrForged)
-			}
-			positions = append(positions, Position{Account: position.Account, Asset: position.Asset, Quantity: position.Quantity})
+func listingOfPositions(signer instruction.Signer, account string) pagedListing[Position] {
+	listing := positionPages(signer, func(token []byte) *v1.ListPositionsRequest {
+		return &v1.ListPositionsRequest{Account: account, PageToken: token}
+	}, func(held *v1.Position) (Position, error) {
+		if held.Account == "" || held.Asset == "" {
+			return Position{}, fmt.Errorf("%w: a position of nothing", ErrForged)
 		}
-		return response, len(positions), err
+		return Position{Account: held.Account, Asset: held.Asset, Quantity: held.Quantity}, nil
 	})
-	if err != nil {
-		return AccountStatement{}, err
+	listing.showsHeight = true
+	return listing
+}
+
+func statementOf(all page[Position]) AccountStatement {
+	if all.rows == nil {
+		all.rows = []Position{}
 	}
-	slices.SortFunc(positions, func(a, b Position) int {
+	slices.SortFunc(all.rows, func(a, b Position) int {
 		return cmp.Or(instruction.CompareAccountIDs(a.Account, b.Account), cmp.Compare(a.Asset, b.Asset))
 	})
-	return AccountStatement{height, n.name(), positions}, nil
+	return AccountStatement{all.height, all.from, all.rows}
 }
 
 // isRefusal reports whether a failure says that asking again is no use.

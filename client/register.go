@@ -133,7 +133,7 @@ func agreedPage[Page interface {
 	proto.Message
 	GetHeight() uint64
 }](ctx context.Context, c *Client, ask func(context.Context, *Connection) (Page, error)) (Page, error) {
-	found, err := agreed(ctx, c, func(ctx context.Context, n *Connection, _ int) (Page, uint64, error) {
+	found, err := agreed(ctx, c, func(ctx context.Context, n *Connection) (Page, uint64, error) {
 		page, err := ask(ctx, n)
 		height := page.GetHeight()
 		if message := page.ProtoReflect(); err == nil {

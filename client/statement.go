@@ -16,6 +16,12 @@ import (
 // maxListSize is the most bytes that the list of one member's positions can take. A node that sends more is lying.
 const maxListSize = maxListedItems * (instruction.MaxPledgeIDLength + 18)
 
+// firstAllowance is how many bytes of a node's list are kept, until the client knows that the true list is longer. It then
+// reads the list again. Otherwise one liar could fill its memory at every query.
+const firstAllowance = 8 << 20
+
+var errOverAllowance = errors.New("the listing is longer than was allowed for")
+
 var errNoStatementYet = errors.New("no block proves the positions at so late a height yet")
 
 // Statement returns the signer's positions with their proof, at the newest height that has a proof. It waits until that
@@ -35,7 +41,7 @@ func (c *Client) Statement(ctx context.Context, signer instruction.Signer, atLea
 type statementQuery struct {
 	signer  instruction.Signer
 	atLeast uint64
-	// allowance is how much of a node's list is kept: see pages.go. It grows when a longer list turns out to be true.
+	// allowance is how much of a node's list is kept. It grows when a longer list turns out to be true.
 	allowance atomic.Int64
 }
 

@@ -2,9 +2,9 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
-	"slices"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
@@ -27,33 +27,25 @@ type MemberHolding struct {
 // HoldersByMember lists the members that hold an asset, on the word of credible nodes. It is for a bond's issuer, or a
 // supervisor.
 func (c *Client) HoldersByMember(ctx context.Context, signer instruction.Signer, asset string) ([]MemberHolding, error) {
-	found, err := agreed(ctx, c, func(ctx context.Context, n *Connection, allowance int) ([]MemberHolding, uint64, error) {
-		return n.holders(ctx, signer, asset, allowance)
-	}, slices.Equal)
-	return found.answer, err
-}
-
-func (n *Connection) holders(ctx context.Context, signer instruction.Signer, asset string, allowance int) (all []MemberHolding, height uint64, err error) {
-	if ctx, err = n.as(ctx, signer); err != nil {
-		return nil, 0, err
-	}
-	var total uint64
-	height, err = readPages(allowance, func(token []byte) (page, int, error) {
-		response, err := n.service().ListPositions(ctx, &v1.ListPositionsRequest{HoldersOf: asset, PageToken: token})
-		for _, held := range response.GetPositions() {
-			if held.Owner == nil || held.Asset != asset {
-				return nil, 0, fmt.Errorf("%s doesn't list holders", n.name())
-			} else if held.Quantity > math.MaxUint64-total {
-				return nil, 0, fmt.Errorf("%s lists more than can be added up", n.name())
-			}
-			if len(all) == 0 || all[len(all)-1].Member != *held.Owner {
-				all = append(all, MemberHolding{Member: *held.Owner})
-			}
-			all[len(all)-1].Quantity, total = all[len(all)-1].Quantity+held.Quantity, total+held.Quantity
+	listed, _, err := positionPages(signer, func(token []byte) *v1.ListPositionsRequest {
+		return &v1.ListPositionsRequest{HoldersOf: asset, PageToken: token}
+	}, func(held *v1.Position) (MemberHolding, error) {
+		if held.Owner == nil || held.Asset != asset {
+			return MemberHolding{}, errors.New("it doesn't list holders")
 		}
-		return response, len(all), err
-	})
-	return all, height, err
+		return MemberHolding{*held.Owner, held.Quantity}, nil
+	}).agreed(ctx, c)
+	var all []MemberHolding
+	var total uint64
+	for _, held := range listed.rows {
+		if held.Quantity > math.MaxUint64-total {
+			return nil, fmt.Errorf("there is more of %s than can be added up", asset)
+		} else if len(all) == 0 || all[len(all)-1].Member != held.Member {
+			all = append(all, MemberHolding{Member: held.Member})
+		}
+		all[len(all)-1].Quantity, total = all[len(all)-1].Quantity+held.Quantity, total+held.Quantity
+	}
+	return all, err
 }
 
 // A Freeze is of an account, or else of a bond.
@@ -65,25 +57,13 @@ type Freeze struct {
 // Frozen lists the frozen accounts of the signer's member and all frozen bonds, on the word of credible nodes. A supervisor
 // gets every member's accounts.
 func (c *Client) Frozen(ctx context.Context, signer instruction.Signer) ([]Freeze, error) {
-	found, err := agreed(ctx, c, func(ctx context.Context, n *Connection, allowance int) ([]Freeze, uint64, error) {
-		return n.frozen(ctx, signer, allowance)
-	}, slices.Equal)
-	return found.answer, err
-}
-
-func (n *Connection) frozen(ctx context.Context, signer instruction.Signer, allowance int) (all []Freeze, height uint64, err error) {
-	if ctx, err = n.as(ctx, signer); err != nil {
-		return nil, 0, err
-	}
-	height, err = readPages(allowance, func(token []byte) (page, int, error) {
-		response, err := n.service().ListPositions(ctx, &v1.ListPositionsRequest{Frozen: true, PageToken: token})
-		for _, row := range response.GetPositions() {
-			if (row.Account == "") == (row.Asset == "") {
-				return nil, 0, fmt.Errorf("%s doesn't list what is frozen", n.name())
-			}
-			all = append(all, Freeze{instruction.Account{Member: row.GetOwner(), ID: row.Account}, row.Asset})
+	all, _, err := positionPages(signer, func(token []byte) *v1.ListPositionsRequest {
+		return &v1.ListPositionsRequest{Frozen: true, PageToken: token}
+	}, func(row *v1.Position) (Freeze, error) {
+		if (row.Account == "") == (row.Asset == "") {
+			return Freeze{}, errors.New("it doesn't list what is frozen")
 		}
-		return response, len(all), err
-	})
-	return all, height, err
+		return Freeze{instruction.Account{Member: row.GetOwner(), ID: row.Account}, row.Asset}, nil
+	}).agreed(ctx, c)
+	return all.rows, err
 }

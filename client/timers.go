@@ -153,8 +153,7 @@ const (
 	witnessPause = time.Second
 	// witnessTime is how long witnesses stay connected after they were last needed.
 	witnessTime = 30 * time.Second
-	// listingTimeout is the time allowed for all the pages of a listing. A node keeps the state as of the listing's
-	// first page for about this long.
+	// listingTimeout is the time allowed for a page of a listing. A node waits about this long to be asked for the next.
 	listingTimeout = 30 * time.Second
 	// statementTimeout is the time allowed for all the pages of a statement, each of which has listingTimeout. The
 	// longest statement has 1,024. A node that drags them out holds nothing up, since others are asked meanwhile.

@@ -49,7 +49,7 @@ func (p tradePage) equals(other tradePage) bool {
 type fetch func() (tradePage, error)
 
 func (l *tradeListing) read(ctx context.Context, each func(height uint64, _ []*v1.OpenTrade) error) error {
-	first, err := agreed(ctx, l.client, func(ctx context.Context, n *Connection, _ int) (tradePage, uint64, error) {
+	first, err := agreed(ctx, l.client, func(ctx context.Context, n *Connection) (tradePage, uint64, error) {
 		page, err := l.ask(ctx, n, nil, false)
 		return page, page.GetHeight(), err
 	}, tradePage.equals)

@@ -284,7 +284,7 @@ func TestAListingIsKeptOnlyIfCredibleNodesSayThatItIsSoLong(t *testing.T) {
 		if statement := must.Get(c.Positions(testContext(t), payer)); len(statement.Positions) != pages {
 			t.Errorf("got %d positions", len(statement.Positions))
 		}
-		if most := int32((1+4)*firstAllowance>>20 + 2); lied.Load() > most {
+		if most := int32(pages); lied.Load() > most {
 			t.Errorf("the client read %d MiB from the liar, and not just %d", lied.Load(), most)
 		}
 	})

@@ -30,7 +30,7 @@ func (c *Client) Users(ctx context.Context, signer instruction.Signer) (all User
 	ctx = begun(ctx)
 	for next := uint64(instruction.FirstUser); next != 0; {
 		from := next // A slow node's call may outlast the page.
-		found, err := agreed(ctx, c, func(ctx context.Context, n *Connection, _ int) (*v1.ListUsersResponse, uint64, error) {
+		found, err := agreed(ctx, c, func(ctx context.Context, n *Connection) (*v1.ListUsersResponse, uint64, error) {
 			return n.users(ctx, signer, from)
 		}, func(a, b *v1.ListUsersResponse) bool { return proto.Equal(a, b) })
 		if err != nil {

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"iter"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -20,8 +21,6 @@ type Books struct {
 	// Outcomes is how many the member had had, and so the number of the next.
 	Outcomes  uint64
 	Positions []Position
-	// Open has the member's own side of a matched trade, and not the other.
-	Open []OpenInstruction
 	// Head is the later block that proves them.
 	Head *Block
 
@@ -104,20 +103,38 @@ func (p *BooksProof) Open(contents []byte) (*Books, error) {
 	}
 	r := wire.NewReader(contents)
 	positions, err := decodeList(r.Bytes(len(contents)))
-	books := &Books{p.leaf.Member, p.leaf.Height, p.leaf.Time, p.leaf.Outcomes, positions, nil, p.Head, p.encoded, contents, p.days}
-	var before OpenInstruction
-	for err == nil && r.Remaining() > 0 {
-		var open OpenInstruction
-		open.Instruction, open.Step, open.Progress, err = instruction.DecodeLeaf(r.Bytes(instruction.MaxLeafSize))
-		open.TakeSellersAmount(&before)
-		before = open
-		// Another member's side of a matched trade is there only for its amount.
-		if in := &open.Instruction; in.Kind != instruction.Deliver || in.Sender() == books.Member || open.Step == instruction.Unmatched {
-			books.Open = append(books.Open, open)
-		}
+	books := &Books{p.leaf.Member, p.leaf.Height, p.leaf.Time, p.leaf.Outcomes, positions, p.Head, p.encoded, contents, p.days}
+	if err == nil {
+		err = books.eachOpen(func(*OpenInstruction) bool { return true })
 	}
-	if err := errors.Join(err, r.Finish()); err != nil {
+	if err != nil {
 		return nil, fmt.Errorf("books: %w", err)
 	}
 	return books, nil
+}
+
+// OpenInstructions yields the member's own side of a matched trade, and not the other. Each is decoded as it is asked for,
+// since a million of them would take a gigabyte.
+func (b *Books) OpenInstructions() iter.Seq[OpenInstruction] {
+	return func(yield func(OpenInstruction) bool) {
+		_ = b.eachOpen(func(open *OpenInstruction) bool { return yield(*open) }) // BooksProof.Open has decoded them all.
+	}
+}
+
+func (b *Books) eachOpen(yield func(*OpenInstruction) bool) (err error) {
+	r := wire.NewReader(b.contents)
+	r.Bytes(len(b.contents)) // the positions
+	var before, open OpenInstruction
+	for r.Remaining() > 0 {
+		before, open = open, OpenInstruction{}
+		if open.Instruction, open.Step, open.Progress, err = instruction.DecodeLeaf(r.Bytes(instruction.MaxLeafSize)); err != nil {
+			break
+		}
+		open.TakeSellersAmount(&before)
+		// Another member's side of a matched trade is there only for its amount.
+		if in := &open.Instruction; (in.Kind != instruction.Deliver || in.Sender() == b.Member || open.Step == instruction.Unmatched) && !yield(&open) {
+			return nil
+		}
+	}
+	return errors.Join(err, r.Finish())
 }

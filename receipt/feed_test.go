@@ -89,7 +89,7 @@ func (c feedCase) open(verifier *Verifier) (*proven, error) {
 	for _, position := range books.Positions {
 		p.show(position.Account, position.Asset, position.Quantity)
 	}
-	for _, open := range books.Open {
+	for open := range books.OpenInstructions() {
 		p.show(open.Instruction.Kind, open.Step)
 	}
 	return p, nil

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/csv"
@@ -159,7 +160,14 @@ it to "tidewater submit". What is pledged or locked stays, so make another file 
 				l.prefix = fmt.Sprint(l.of, "-")
 			}
 			return l.runAsSupervisor(command, supervisor, func(ctx context.Context, c *client.Client, member instruction.Signer) error {
-				held, err := c.Positions(ctx, member)
+				only := l.accounts.ID
+				if strings.HasSuffix(only, "*") {
+					only = ""
+				}
+				held, err := c.PositionsIn(withLongListings(ctx, command), member, only)
+				if err == nil && only != "" && len(held.Positions) == 0 { // Perhaps it has an alias, which write then says.
+					held, err = c.Positions(withLongListings(ctx, command), member)
+				}
 				if err != nil {
 					return err
 				}
@@ -187,8 +195,9 @@ func shortened(name string) string {
 
 func (l *takeOverList) write(output io.Writer, positions []client.Position) error {
 	from, to := fmt.Sprint(l.accounts.Member), fmt.Sprint(l.successor)
-	rows := [][]string{{"ref", "kind", "sender", "from_member", "from_account", "to_member", "to_account", "isin", "quantity", "currency", "amount"}}
-	hasAliases := false
+	var file bytes.Buffer // Nothing is printed unless all of it can be.
+	lines, rows, hasAliases := csv.NewWriter(&file), 0, false
+	_ = lines.Write([]string{"ref", "kind", "sender", "from_member", "from_account", "to_member", "to_account", "isin", "quantity", "currency", "amount"})
 	for _, p := range positions {
 		name := shortened(l.prefix + p.Account)
 		if instruction.IsAlias(p.Account) { // It meets no other, and has no room for a prefix.
@@ -204,12 +213,15 @@ func (l *takeOverList) write(output io.Writer, positions []client.Position) erro
 			if instruction.IsCurrency(p.Asset) {
 				legs = []string{"", "", legs[0], legs[1]}
 			}
-			rows = append(rows, append([]string{fmt.Sprintf("%s%08d", l.refs, len(rows)), instruction.TakeOver.String(), to,
+			rows++
+			_ = lines.Write(append([]string{fmt.Sprintf("%s%08d", l.refs, rows), instruction.TakeOver.String(), to,
 				from, statement.Harmless(p.Account), to, statement.Harmless(name)}, legs...))
 		}
 	}
-	if len(rows) == 1 && hasAliases {
+	if rows == 0 && hasAliases {
 		return fmt.Errorf("--accounts: none that fits holds anything. Others have aliases, which only %s/A.* or the alias itself fits", from)
 	}
-	return csv.NewWriter(output).WriteAll(rows)
+	lines.Flush()
+	_, err := file.WriteTo(output)
+	return err
 }

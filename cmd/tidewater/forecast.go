@@ -37,7 +37,7 @@ The forecast has no proof: it is the word of your own node, or of nodes with a t
 		Example: "  tidewater forecast --key desk.key --days 2 --account HOUSE",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			return d.run(command, func(ctx context.Context, c *client.Client, signer instruction.Signer) error {
+			return d.runListing(command, func(ctx context.Context, c *client.Client, signer instruction.Signer) error {
 				f, err := d.forecastOf(ctx, c, signer, days, account)
 				if err != nil {
 					return err

@@ -70,6 +70,7 @@ give --currency and --amount. "tidewater positions --pledged" lists what is pled
 }
 
 func (d *memberDesk) listPledged(ctx context.Context, output io.Writer, c *client.Client, signer instruction.Signer) error {
+	firms, unnamed := firmsOf(ctx, c) // First, since the listing may outlast ctx.
 	pledged, err := c.Pledged(ctx, signer)
 	if err != nil {
 		return err
@@ -81,11 +82,10 @@ func (d *memberDesk) listPledged(ctx context.Context, output io.Writer, c *clien
 		}
 		return cli.PrintJSON(output, map[string]any{"pledged": rows})
 	}
-	firms, err := firmsOf(ctx, c)
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "pledged by\tfrom\tasset\tquantity")
 	for _, p := range pledged {
 		fmt.Fprintf(table, "%s\t%v\t%s\t%s\n", firms.name(p.From.Member), p.From, p.Asset, instruction.FormatAmount(p.Asset, p.Quantity))
 	}
-	return cmp.Or(err, table.Flush())
+	return cmp.Or(unnamed, table.Flush())
 }

@@ -1,11 +1,14 @@
 package main
 
 import (
+	"bufio"
 	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"text/tabwriter"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -30,27 +33,19 @@ that there is.`,
 		Example: "  tidewater positions --key alice.key --account 10\n  tidewater positions --key alice.key --proof monday.json",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			return d.run(command, func(ctx context.Context, c *client.Client, signer instruction.Signer) error {
+			return d.runListing(command, func(ctx context.Context, c *client.Client, signer instruction.Signer) error {
 				if pledged {
 					return d.listPledged(ctx, command.OutOrStdout(), c, signer)
 				}
 				if proof != "" {
 					return d.prove(command, c, signer, proof, latest)
 				}
-				statement, err := c.Positions(ctx, signer)
+				statement, err := d.readPositions(ctx, c, signer, account, command.Flags().Changed("account"))
 				if err != nil {
 					return err
 				}
-				if command.Flags().Changed("account") {
-					if account, err = concealAccountFlag(d.names, signer.Member, account); err != nil {
-						return err
-					}
-					if statement.Positions, err = inAccount(ctx, c, signer, statement.Positions, account); err != nil {
-						return fmt.Errorf("--account: %w", err)
-					}
-				}
 				if statement.Positions = d.names.Positions(signer.Member, statement.Positions); d.json {
-					return cli.PrintJSON(command.OutOrStdout(), statement)
+					return printPositionsJSON(command.OutOrStdout(), statement)
 				}
 				fmt.Fprintf(command.OutOrStdout(), "Member %d at final height %d, according to %s\n", signer.Member, statement.Height, statement.Validator)
 				return printPositions(command.OutOrStdout(), statement.Positions)
@@ -70,27 +65,69 @@ that there is.`,
 	return command
 }
 
-// inAccount keeps one account's positions. An identifier may itself have a slash, so 12/1 is member 12's account 1 unless
+// runListing is like run, but the usual time limit is only for a listing's first page. A long one shows its progress.
+func (d *memberDesk) runListing(command *cobra.Command, act func(context.Context, *client.Client, instruction.Signer) error) error {
+	return d.run(command, func(ctx context.Context, c *client.Client, signer instruction.Signer) error {
+		return act(withLongListings(ctx, command), c, signer)
+	})
+}
+
+func withLongListings(ctx context.Context, command *cobra.Command) context.Context {
+	const progressInterval = 5 * time.Second
+	until, shown := command.Context(), time.Now()
+	if command.Flags().Changed("timeout") {
+		until = ctx
+	}
+	return client.WithLongListings(ctx, client.LongListings{Until: until, Progress: func(rows int) {
+		if time.Since(shown) >= progressInterval {
+			shown = time.Now()
+			command.PrintErrf("%d rows so far\n", rows)
+		}
+	}})
+}
+
+func (d *memberDesk) readPositions(ctx context.Context, c *client.Client, signer instruction.Signer, account string, isOne bool) (found client.AccountStatement, err error) {
+	if !isOne {
+		return c.Positions(ctx, signer)
+	}
+	if account, err = concealAccountFlag(d.names, signer.Member, account); err != nil {
+		return found, err
+	}
+	if found, err = inAccount(ctx, c, signer, account); err != nil {
+		return found, fmt.Errorf("--account: %w", err)
+	}
+	return found, nil
+}
+
+// inAccount reads one account's positions. An identifier may itself have a slash, so 12/1 is member 12's account 1 unless
 // only an account of that very name holds anything.
-func inAccount(ctx context.Context, c *client.Client, signer instruction.Signer, all []client.Position, name string) ([]client.Position, error) {
-	of := func(id string) []client.Position {
-		return slices.DeleteFunc(slices.Clone(all), func(p client.Position) bool { return p.Account != id })
+func inAccount(ctx context.Context, c *client.Client, signer instruction.Signer, name string) (client.AccountStatement, error) {
+	read := func(id string) (client.AccountStatement, error) {
+		if err := instruction.CheckAnyAccountID(id); err != nil {
+			return client.AccountStatement{}, err
+		}
+		found, err := c.PositionsIn(ctx, signer, id)
+		if errors.Is(err, client.ErrSomeAccounts) {
+			err = fmt.Errorf("this key may not read the account %q: %w", id, err)
+		}
+		return found, err
 	}
 	var full accountFlag
-	switch isFull := full.Set(name) == nil; {
-	case isFull && full.Member == signer.Member && (len(of(full.ID)) > 0 || len(of(name)) == 0):
-		name = full.ID
-	case isFull && len(of(name)) == 0:
-		return nil, fmt.Errorf("this key is member %d's, and can't read member %d's accounts", signer.Member, full.Member)
+	if full.Set(name) != nil {
+		return read(name)
 	}
-	if err := instruction.CheckAnyAccountID(name); err != nil || len(of(name)) > 0 || signer.KeyVersion < instruction.FirstUser {
-		return of(name), err
+	short, failure := client.AccountStatement{}, fmt.Errorf("this key is member %d's, and can't read member %d's accounts", signer.Member, full.Member)
+	if full.Member == signer.Member {
+		if short, failure = read(full.ID); len(short.Positions) > 0 || failure != nil && !errors.Is(failure, client.ErrSomeAccounts) {
+			return short, failure
+		}
 	}
-	users, err := c.Users(ctx, signer)
-	if slices.ContainsFunc(users.Users, func(u client.User) bool { return u.Key == signer.Public() && !u.HasAccount(name) }) {
-		return nil, fmt.Errorf("this key may not read the account %q", name)
+	if instruction.CheckAnyAccountID(name) == nil {
+		if long, err := read(name); len(long.Positions) > 0 || err != nil && !errors.Is(err, client.ErrSomeAccounts) {
+			return long, err
+		}
 	}
-	return of(name), err
+	return short, failure
 }
 
 // prove fetches a proven statement of positions, saves it at path, and prints it. It waits without limit unless
@@ -124,10 +161,31 @@ func (d *memberDesk) prove(command *cobra.Command, c *client.Client, signer inst
 }
 
 func printPositions(output io.Writer, positions []client.Position) error {
-	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', tabwriter.AlignRight)
+	buffered := bufio.NewWriter(output)
+	table := tabwriter.NewWriter(buffered, 0, 0, 2, ' ', tabwriter.AlignRight)
 	fmt.Fprintln(table, "account\tasset\tquantity\t")
-	for _, position := range positions {
+	for i, position := range positions {
 		fmt.Fprintf(table, "%s\t%s\t%s\t\n", position.Account, position.Asset, instruction.FormatAmount(position.Asset, position.Quantity))
+		if (i+1)%rowsAligned == 0 {
+			table.Flush()
+		}
 	}
-	return table.Flush()
+	return errors.Join(table.Flush(), buffered.Flush())
+}
+
+// printPositionsJSON writes what cli.PrintJSON would, a position at a time.
+func printPositionsJSON(output io.Writer, statement client.AccountStatement) error {
+	if len(statement.Positions) == 0 {
+		return cli.PrintJSON(output, statement)
+	}
+	validator, _ := json.Marshal(statement.Validator) // Any string can be encoded, and so can a position.
+	buffered, separator := bufio.NewWriter(output), ""
+	fmt.Fprintf(buffered, "{\n  \"final_height\": %d,\n  \"validator\": %s,\n  \"positions\": [", statement.Height, validator)
+	for _, position := range statement.Positions {
+		row, _ := json.MarshalIndent(position, "    ", "  ")
+		fmt.Fprintf(buffered, "%s\n    %s", separator, row)
+		separator = ","
+	}
+	buffered.WriteString("\n  ]\n}\n")
+	return buffered.Flush()
 }

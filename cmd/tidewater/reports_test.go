@@ -15,14 +15,10 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api/apitest"
 	"github.com/tidewater-clearing/tidewater/internal/testkit"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
-	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
-// Each page takes a round trip, and all of a listing's pages have 30 s.
+// Each page takes a round trip.
 func TestAPageOfPledgesHasManyAccounts(t *testing.T) {
-	if openbug.Fails(t, 1475, "a page has 128 of") {
-		return
-	}
 	const accounts = 200
 	chain, expect := openDesk(t)
 	for _, line := range []string{"O-%d,OPEN,,,1,C-%[1]d,,,\n", "T-%d,FOP,1,0,1,C-%[1]d," + apitest.Bond + ",1,\n", "P-%d,PLEDGE,1,C-%[1]d,1,C-%[1]d~pledge~2," + apitest.Bond + ",1,2\n"} {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime/debug"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -55,6 +56,9 @@ func newStatementCommand() *cobra.Command {
 	return command
 }
 
+// thriftyGC is by what percentage the heap may outgrow what is in use. By default a large book would take twice its size.
+const thriftyGC = 25
+
 type statementRequest struct {
 	memberDesk
 	from, to, proof      string
@@ -75,6 +79,10 @@ func (d *memberDesk) runUntimed(command *cobra.Command, act func(context.Context
 }
 
 func (r *statementRequest) export(ctx context.Context, command *cobra.Command, c *client.Client, signer instruction.Signer) error {
+	if r.proof == "" && !r.json {
+		ctx = statement.OnlyForCSV(ctx)
+	}
+	defer debug.SetGCPercent(debug.SetGCPercent(thriftyGC))
 	drawn, err := r.draw(ctx, c, signer)
 	if err != nil {
 		return err

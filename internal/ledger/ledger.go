@@ -62,8 +62,8 @@ type layer struct {
 	undo      state.UndoLog
 	tradeLog  trades.UndoLog
 	snapshots int
-	// listed says that a caller has read a page of a listing as of this block, and may come back for the next page.
-	listed bool
+	// listedAt is when a caller last read a page of a listing as of this block, and may come back for the next. It is nil if none has.
+	listedAt *instant
 }
 
 // registry is all the state but the positions. Its parts are never changed once

@@ -16,12 +16,16 @@ import (
 
 // A member's positions can run to millions, so they are listed a page at a time. The pages of one listing must all be
 // as of one block, or a transfer that is made between the reading of two pages could show twice or not at all. So when
-// a listing needs more than one page, we keep the layer of the block that was final at its first page for listingLife
-// seconds, and later pages are read as of that layer. Nothing is kept for any one caller, so a thousand listings cost
+// a listing needs more than one page, we keep the layer of the block that was final at its first page for a while,
+// and later pages are read as of that layer. Nothing is kept for any one caller, so a thousand listings cost
 // no more memory than one.
 
-// listingLife is for how many seconds a listing can be continued. Open trades count from their last page.
+// listingLife is for how many seconds after a page a listing can be continued.
 const listingLife = 32
+
+// longestLayerListing bounds that for a listing that keeps a layer, since each later block's undo log is kept with it. It is
+// enough for 4 million positions from 160 ms away.
+const longestLayerListing = 4 * listingLife
 
 // An instant is a block's height and time.
 type instant struct {
@@ -117,7 +121,7 @@ func (l *Ledger) finish(at *layer, next *bookmark) (token []byte) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if next != nil {
-		at.listed, token = true, next.token(at.Height)
+		at.listedAt, token = new(l.layers[l.final].instant()), next.token(at.Height)
 	}
 	at.snapshots--
 	l.trim()
@@ -126,7 +130,8 @@ func (l *Ledger) finish(at *layer, next *bookmark) (token []byte) {
 
 // isListed reports whether a listing may still come back for a layer.
 func (l *Ledger) isListed(old *layer) bool {
-	return old.listed && !isOlderThan(listingLife, old.instant(), l.layers[l.final].instant())
+	final := l.layers[l.final].instant()
+	return old.listedAt != nil && !isOlderThan(listingLife, *old.listedAt, final) && !isOlderThan(longestLayerListing, old.instant(), final)
 }
 
 // Holding is a quantity of one asset in one account.

@@ -81,7 +81,21 @@ func TestAnAbandonedListingIsForgotten(t *testing.T) {
 	listing := Listing{Member: 1, Limit: 1}
 	listing.Token = must.Get(l.ListPositions(listing)).Next
 	began := l.tip().Time
-	for height := range int64(4*listingLife + 1) { // Blocks come four times as fast as by default.
+	for height := range int64(4*listingLife + 1) {
+		l.Apply(Block{Time: began + 250*(height+1)})
+		l.Commit()
+	}
+	if _, err := l.ListPositions(listing); !errors.Is(err, ErrListingExpired) || len(l.layers) != 1 {
+		t.Errorf("got %v, with %d layers kept", err, len(l.layers))
+	}
+}
+
+func TestAListingLivesOnWhileItIsReadButNotForEver(t *testing.T) {
+	l := opened()
+	listing := Listing{Member: 1, Limit: 1}
+	listing.Token = must.Get(l.ListPositions(listing)).Next
+	began := l.tip().Time
+	for height := range int64(4*longestLayerListing + 1) { // Blocks come four times as fast as by default.
 		must.Get(l.ListPositions(listing))
 		l.Apply(Block{Time: began + 250*(height+1)})
 		l.Commit()

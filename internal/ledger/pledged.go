@@ -5,7 +5,7 @@ import (
 )
 
 // pledgeAccountsPerPage bounds the work of a page, since an owner can leave any number of them empty.
-const pledgeAccountsPerPage = 128
+const pledgeAccountsPerPage = 8192
 
 // ListPledged lists what other members have pledged to one, by owner and pledge account.
 func (l *Ledger) ListPledged(listing Listing) (Page[Holding], error) {
@@ -16,7 +16,7 @@ func (l *Ledger) ListPledged(listing Listing) (Page[Holding], error) {
 	taker, _ := at.Members.Index(listing.Member)
 	var items []Holding
 	var next *bookmark
-	accounts := 0
+	accounts, room := 0, new(entryRoom)
 	for key := range at.Pledges.From([1]uint64{max(start.number, state.PledgeKey(taker, state.Party{}))}) {
 		pledgedTo, account := state.PledgeOf(key[0])
 		if pledgedTo != taker {
@@ -29,7 +29,7 @@ func (l *Ledger) ListPledged(listing Listing) (Page[Holding], error) {
 		}
 		owner := at.Members.List[account.Member].ID
 		names, _, _ := l.accountsAt(at, owner, "")
-		entries, read := l.entriesAt(l.locked, new(entryRoom), at, owner, wanted, listing.Limit-len(items))
+		entries, read := l.entriesAt(l.locked, room, at, owner, wanted, listing.Limit-len(items))
 		if items, start = append(items, holdings(owner, entries, &names, at.Assets)...), (bookmark{}); read != wanted {
 			next = &bookmark{from: read.End, number: key[0]}
 			break

@@ -138,9 +138,9 @@ func (n *Names) Statement(s *statement.AccountStatement) {
 	for i := range s.Movements {
 		show(s.Movements[i].Kind, &s.Movements[i].Account, s.Movements[i].Counterparty, &s.Movements[i].Terms)
 	}
-	for _, rows := range [][]statement.Unsettled{s.Failed, s.Waiting} {
-		for i := range rows {
-			show(rows[i].Kind, &rows[i].Account, rows[i].Counterparty, &rows[i].Terms)
-		}
+	showUnsettled := func(row *statement.Unsettled) { show(row.Kind, &row.Account, row.Counterparty, &row.Terms) }
+	for i := range s.Failed {
+		showUnsettled(&s.Failed[i])
 	}
+	s.ShowWaiting(showUnsettled)
 }

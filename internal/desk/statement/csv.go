@@ -5,7 +5,9 @@ import (
 	"cmp"
 	"encoding/csv"
 	"io"
+	"iter"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -119,8 +121,8 @@ func (t *Table) addPositions(entry string, height uint64, all []receipt.Position
 	}
 }
 
-func (t *Table) addUnsettled(entry string, all []Unsettled) {
-	for _, u := range all {
+func (t *Table) addUnsettled(entry string, all iter.Seq[Unsettled]) {
+	for u := range all {
 		quantity := instruction.FormatAmount(u.Asset, u.Quantity)
 		if u.Rate != nil {
 			quantity = ""
@@ -139,8 +141,10 @@ func (s *AccountStatement) WriteCSV(output io.Writer) error {
 	}
 	t.addPositions("closing", s.ToHeight, s.Closing)
 	t.addMovements("supply", s.Supply)
-	t.addUnsettled("failed", s.Failed)
-	t.addUnsettled("waiting", s.Waiting)
+	t.addUnsettled("failed", slices.Values(s.Failed))
+	if t.addUnsettled("waiting", slices.Values(s.Waiting)); s.isLean {
+		t.addUnsettled("waiting", s.unpackWaiting)
+	}
 	return t.Flush()
 }
 

@@ -15,6 +15,11 @@ import (
 // as long as patience, and looks again after each pause.
 const patience, pause = time.Minute, 200 * time.Millisecond
 
+type leanKey struct{}
+
+// OnlyForCSV has a statement drawn that is good only for WriteCSV. It keeps no proof, and makes each waiting row as it is written.
+func OnlyForCSV(ctx context.Context) context.Context { return context.WithValue(ctx, leanKey{}, true) }
+
 // Draw makes the signer's statement of the blocks from one height to another. If to is 0, it runs to the newest.
 func Draw(ctx context.Context, c *client.Client, signer instruction.Signer, from, to uint64) (*AccountStatement, error) {
 	if to != 0 && from > to+1 {
@@ -57,6 +62,7 @@ func drawOnce(ctx context.Context, c *client.Client, signer instruction.Signer, 
 		return nil, err
 	}
 	t := newTally(c.Verifier().Genesis().Calendar(), period, books)
+	t.isLean = ctx.Value(leanKey{}) != nil
 	now := milliseconds(time.Now())
 	hasBegun, isOver := t.from <= now, t.until <= now
 	for waited := time.Duration(0); ; waited += pause {

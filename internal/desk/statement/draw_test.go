@@ -84,7 +84,8 @@ func gistOf(s *AccountStatement) map[string]string {
 	for _, held := range s.Closing {
 		books[held.Account+" "+held.Asset] = fmt.Sprint(held.Quantity)
 	}
-	for _, open := range s.Open {
+	for _, packed := range s.open {
+		open := packed.unpack()
 		books[fmt.Sprint(open.Instruction.Sender(), open.Instruction.Ref)] = fmt.Sprint(open.Step, open.Progress.Total, open.Progress.Held, open.Progress.Cancelling)
 	}
 	return books

@@ -32,8 +32,6 @@ type AccountStatement struct {
 	// Waiting are the trades and payouts that were open at the period's close, which WaitingHeight repeats.
 	Waiting       []Unsettled `json:"waiting"`
 	WaitingHeight uint64      `json:"waiting_height"`
-	// Open has the instructions behind Waiting, in the same order.
-	Open []receipt.OpenInstruction `json:"-"`
 	// HasOldFaults says that an earlier program drew up a file, and got a row of Failed or Waiting wrong, or a closing leg's
 	// sender, or left out a repayment's Supply. The rows are then the file's.
 	HasOldFaults bool `json:"-"`
@@ -41,6 +39,32 @@ type AccountStatement struct {
 	Epoch uint32 `json:"-"`
 
 	proof proof
+	// open has the instructions behind Waiting, in the same order, and describe makes the row of one.
+	open     []openSince
+	describe func(*openSince) Unsettled
+	// isLean says that Waiting is left empty, and the proof incomplete.
+	isLean bool
+}
+
+func (s *AccountStatement) unpackWaiting(yield func(Unsettled) bool) {
+	for i := range s.open {
+		if !yield(s.describe(&s.open[i])) {
+			return
+		}
+	}
+}
+
+// ShowWaiting has each waiting row changed, now or as it is written.
+func (s *AccountStatement) ShowWaiting(show func(*Unsettled)) {
+	for i := range s.Waiting {
+		show(&s.Waiting[i])
+	}
+	describe := s.describe
+	s.describe = func(open *openSince) Unsettled {
+		row := describe(open)
+		show(&row)
+		return row
+	}
 }
 
 // A Period is the outcomes that lie within all of its bounds. A bound that is zero is no bound.

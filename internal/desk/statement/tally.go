@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
@@ -28,6 +30,11 @@ type tally struct {
 	complete receipt.Completeness
 	opening  positions
 	open     map[instructionName]openSince
+	// openInBooks is how many of those the books had.
+	openInBooks uint64
+	scratch     []byte
+	// isLean says that no proof is kept.
+	isLean, hasPages bool
 	// heightBefore is that of the last outcome that came before any of the period's.
 	heightBefore uint64
 	hasStarted   bool
@@ -41,27 +48,43 @@ type instructionName struct {
 	ref    string
 }
 
+// An openSince is an open instruction, kept as bytes because those take a sixth of the memory.
 type openSince struct {
-	receipt.OpenInstruction
+	// packed is the instruction's body, and then its progress.
+	packed        []byte
+	step          instruction.Outcome
+	bodySize      uint32
+	sellersAmount uint64
 	// order sorts the oldest first.
 	order uint64
 }
 
+func (t *tally) keepOpen(open *receipt.OpenInstruction, order uint64) {
+	t.scratch = open.Instruction.AppendBody(t.scratch[:0])
+	body := len(t.scratch)
+	t.scratch = open.Progress.Append(t.scratch)
+	t.open[instructionName{open.Instruction.Sender(), strings.Clone(open.Instruction.Ref)}] = openSince{slices.Clone(t.scratch), open.Step, uint32(body), open.SellersAmount, order}
+}
+
+func (o *openSince) unpack() receipt.OpenInstruction {
+	open := receipt.OpenInstruction{Step: o.step, SellersAmount: o.sellersAmount, Progress: instruction.ReadProgress(wire.NewReader(o.packed[o.bodySize:]))}
+	_ = open.Instruction.ParseValidBody(o.packed[:o.bodySize]) // keepOpen has encoded it.
+	return open
+}
+
 func newTally(calendar genesis.Calendar, period Period, books *receipt.Books) *tally {
-	t := &tally{calendar: calendar, bounds: period.bounds(), books: books, opening: positions{}, open: map[instructionName]openSince{}, describe: unsettled}
+	t := &tally{calendar: calendar, bounds: period.bounds(), books: books, opening: positions{books.Positions, map[receipt.Position]int64{}}, open: map[instructionName]openSince{}, describe: unsettled}
 	t.statement = &AccountStatement{Member: books.Member, Period: period, Movements: []Movement{}, Supply: []Movement{}, Failed: []Unsettled{}, Waiting: []Unsettled{}}
 	t.statement.proof.setBooks(books)
-	for _, p := range books.Positions {
-		t.opening.add(p.Account, p.Asset, int64(p.Quantity))
-	}
 	if t.areBooksLater() {
 		return t
 	}
 	if t.next.Height, t.next.Time = t.first, t.from; books.Height == 0 || t.startAfter(books.Height, books.Time) {
 		t.next = receipt.Cursor{Number: books.Outcomes}
 	}
-	for i, open := range books.Open {
-		t.open[instructionName{open.Instruction.Sender(), open.Instruction.Ref}] = openSince{open, uint64(i)}
+	for open := range books.OpenInstructions() {
+		t.keepOpen(&open, t.openInBooks)
+		t.openInBooks++
 	}
 	return t
 }
@@ -72,10 +95,12 @@ func (t *tally) areBooksLater() bool {
 
 // add takes the page that starts at next.
 func (t *tally) add(page *receipt.FeedPage) {
-	if len(t.statement.proof.Pages) == 0 {
+	if !t.hasPages {
 		t.heightBefore, t.statement.ToHeight = page.PreviousHeight, page.PreviousHeight
 	}
-	t.statement.proof.addPage(page)
+	if t.hasPages = true; !t.isLean {
+		t.statement.proof.addPage(page)
+	}
 	t.vouching.add(page)
 	t.next, t.complete = page.Next, page.Complete
 	for _, outcome := range page.Outcomes {
@@ -131,11 +156,11 @@ func (t *tally) follow(o receipt.FeedOutcome, sellersAmount uint64) {
 		return
 	}
 	name := instructionName{in.Sender(), in.Ref}
-	open, wasOpen := t.open[name]
+	before, wasOpen := t.open[name]
 	if !wasOpen {
-		open.order = uint64(len(t.books.Open)) + o.Number
+		before.order = t.openInBooks + o.Number
 	}
-	open.SellersAmount = cmp.Or(sellersAmount, open.SellersAmount)
+	open := receipt.OpenInstruction{Step: before.step, SellersAmount: cmp.Or(sellersAmount, before.sellersAmount)}
 	// Any other step replaces the one before.
 	//exhaustive:ignore
 	switch open.Instruction, open.Progress = *in, o.Progress; o.Outcome {
@@ -158,7 +183,7 @@ func (t *tally) follow(o receipt.FeedOutcome, sellersAmount uint64) {
 	if o.Outcome.Ended() || isUnlisted || awaitsOthers || isOthersSide(in, member) && open.Step != instruction.Unmatched {
 		delete(t.open, name)
 	} else {
-		t.open[name] = open
+		t.keepOpen(&open, before.order)
 	}
 }
 
@@ -180,35 +205,50 @@ func (t *tally) finish() (_ *AccountStatement, err error) {
 	s.Epoch = t.vouching.epoch()
 	s.FromHeight, s.ToHeight = cmp.Or(s.Period.FirstHeight, t.heightBefore+1), cmp.Or(s.Period.LastHeight, s.ToHeight)
 	s.WaitingHeight, s.Provisional = s.ToHeight, s.Period.isProvisional()
-	for _, open := range slices.SortedFunc(maps.Values(t.open), func(a, b openSince) int { return cmp.Compare(a.order, b.order) }) {
-		waiting := t.describe(open.OpenInstruction, s.Member, t.calendar)
+	s.open = slices.AppendSeq(make([]openSince, 0, len(t.open)), maps.Values(t.open))
+	slices.SortFunc(s.open, func(a, b openSince) int { return cmp.Compare(a.order, b.order) })
+	t.open, s.describe = nil, func(open *openSince) Unsettled {
+		waiting := t.describe(open.unpack(), s.Member, t.calendar)
 		waiting.Height = s.ToHeight
-		s.Open, s.Waiting = append(s.Open, open.OpenInstruction), append(s.Waiting, waiting)
+		return waiting
+	}
+	if s.isLean = t.isLean; !s.isLean {
+		s.Waiting = slices.AppendSeq(slices.Grow(s.Waiting, len(s.open)), s.unpackWaiting)
 	}
 	if s.Opening, err = t.opening.list(); err != nil {
 		return nil, err
+	}
+	if s.Closing = s.Opening; len(s.Movements) == 0 {
+		return s, nil
 	}
 	t.opening.move(s.Movements, +1)
 	s.Closing, err = t.opening.list()
 	return s, err
 }
 
-// positions has quantities by account and asset.
-type positions map[receipt.Position]int64
-
-func (all positions) add(account, asset string, quantity int64) {
-	all[receipt.Position{Account: account, Asset: asset}] += quantity
+// positions are those of the books, and the changes to them by account and asset.
+type positions struct {
+	books   []receipt.Position
+	changes map[receipt.Position]int64
 }
 
 func (all positions) move(moved []Movement, sign int64) {
 	for i := range moved {
-		all.add(moved[i].Account, moved[i].Asset, sign*moved[i].Quantity)
+		all.changes[receipt.Position{Account: moved[i].Account, Asset: moved[i].Asset}] += sign * moved[i].Quantity
 	}
 }
 
 func (all positions) list() ([]receipt.Position, error) {
-	list := make([]receipt.Position, 0, len(all))
-	for p, quantity := range all {
+	list, changed := make([]receipt.Position, 0, len(all.books)+len(all.changes)), maps.Clone(all.changes)
+	for _, p := range all.books {
+		key := receipt.Position{Account: p.Account, Asset: p.Asset}
+		if _, isChanged := changed[key]; isChanged {
+			changed[key] += int64(p.Quantity)
+		} else {
+			list = append(list, p)
+		}
+	}
+	for p, quantity := range changed {
 		if quantity < 0 {
 			return nil, fmt.Errorf("the proven books and movements of %s in account %s don't add up: this program may be too old for the chain", p.Asset, p.Account)
 		} else if p.Quantity = uint64(quantity); quantity > 0 {
