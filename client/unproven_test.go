@@ -2,8 +2,10 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -286,6 +288,37 @@ func TestAListingIsKeptOnlyIfCredibleNodesSayThatItIsSoLong(t *testing.T) {
 		}
 		if most := int32(pages); lied.Load() > most {
 			t.Errorf("the client read %d MiB from the liar, and not just %d", lied.Load(), most)
+		}
+	})
+}
+
+// slowList has a node list so many pages, each after a second. A liar's pages differ from the third on.
+func slowList(pages int, isLiar bool) lie {
+	return lie{positions: func(request *v1.ListPositionsRequest) *v1.ListPositionsResponse {
+		time.Sleep(time.Second)
+		page := &v1.ListPositionsResponse{Height: 99, Positions: []*v1.Position{{Account: cmp.Or(request.Account, "any"), Asset: "EUR", Quantity: 1}}}
+		if isLiar && len(request.PageToken) >= 2 {
+			page.Positions[0].Quantity++
+		}
+		if len(request.PageToken)+1 < pages {
+			page.NextPageToken = append(request.PageToken, 0)
+		}
+		return page
+	}}
+}
+
+func TestALongListingOutlastsItsContextAndALiarInItsMidst(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		const pages = 40
+		chain := startPaid(t, 4)
+		nodes := []Node{startLiar(t, chain, 0, slowList(pages, false)), startLiar(t, chain, 1, slowList(pages, false)), startLiar(t, chain, 2, slowList(pages, true))}
+		c, shown := warmClient(t, chain, nodes), 0
+		makeLastResort(c, nodes[0])
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		found := must.Get(c.PositionsIn(WithLongListings(ctx, LongListings{t.Context(), func(rows int) { shown = rows }}), payer, "ONE"))
+		if !slices.Equal(found.Positions, slices.Repeat([]Position{{Account: "ONE", Asset: "EUR", Quantity: 1}}, pages)) || shown != pages-1 {
+			t.Errorf("got %v, with progress up to %d", found.Positions, shown)
 		}
 	})
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/cli"
 	"github.com/tidewater-clearing/tidewater/internal/keyfile"
+	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
@@ -65,6 +66,8 @@ func (a *approving) approve(command *cobra.Command, ref string) error {
 		return err
 	}
 	switch in := &step.Instruction; {
+	case a.step == "" && (in.Ref != ref || in.Sender() != a.sender):
+		return fmt.Errorf("that ref is of a signature on member %d's instruction %q: approve that ref, with --sender %[1]d", in.Sender(), in.Ref)
 	case in.Ref != ref || in.Sender() != a.sender:
 		return fmt.Errorf("--step: the receipt is of member %d's ref %q", in.Sender(), in.Ref)
 	case step.Outcome != instruction.AwaitingApproval:
@@ -145,7 +148,9 @@ func newestReceipt(ctx context.Context, c *client.Client, signer instruction.Sig
 		return c.NewestReceipt(ctx, signer, proof.Receipt)
 	}
 	status, err := c.Status(ctx, signer, ref)
-	if err == nil && status.Receipt == nil {
+	if err == nil && status.Receipt == nil && (status.Stage == v1.Stage_STAGE_OPEN || status.Stage == v1.Stage_STAGE_FINAL) {
+		return nil, errors.New("that ref is used, but no node in reach gives this key its receipt: list an archive")
+	} else if err == nil && status.Receipt == nil {
 		return nil, errors.New("no final instruction has that ref")
 	}
 	return status.Receipt, err

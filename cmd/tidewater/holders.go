@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime/debug"
 	"slices"
 	"time"
 
@@ -85,6 +86,7 @@ A bond's issuer gets how much each member holds, on the word of nodes with a thi
 }
 
 func (r *holdersRequest) listAccounts(ctx context.Context, command *cobra.Command, c *client.Client, supervisor instruction.Signer) error {
+	defer debug.SetGCPercent(debug.SetGCPercent(thriftyGC))
 	all, err := statement.DrawHolders(ctx, c, supervisor, r.asset)
 	if err != nil {
 		return err

@@ -10,6 +10,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/cli"
 	"github.com/tidewater-clearing/tidewater/internal/cli/clitest"
 	"github.com/tidewater-clearing/tidewater/internal/ledger"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api/apitest"
@@ -73,4 +74,15 @@ func TestAQuietMembersExportNeedsNoArchive(t *testing.T) {
 	}
 	expect("transfer --key 1.key --ref T-2 --from 1/0 --to 2/0"+bonds+"1", "outcome settled", "")
 	expect("export --key 2.key --since "+rows[len(rows)-1][slices.Index(rows[0], "cursor")], "T-2", "")
+}
+
+func TestPositionsAreWrittenAsJSONOneAtATimeJustAsAtOnce(t *testing.T) {
+	for count := range 3 {
+		held := client.AccountStatement{Height: 7, Validator: `a "b"`, Positions: slices.Repeat([]client.Position{{Account: "<1>", Asset: "USD", Quantity: 5}}, count)}
+		var got, want strings.Builder
+		must.Succeed(t, printPositionsJSON(&got, held))
+		if must.Succeed(t, cli.PrintJSON(&want, held)); got.String() != want.String() {
+			t.Errorf("got %s, want %s", &got, &want)
+		}
+	}
 }

@@ -40,16 +40,31 @@ func TestAContradictoryFaceAmountIsRefusedWhateverIsKnownOfTheUnit(t *testing.T)
 	}
 }
 
+func TestAHoldsFaceAmountMustFitSomeUnitIfNoneWasEverRead(t *testing.T) {
+	for _, face := range []int{500, 999} {
+		o := inMemory(t)
+		o.sendAndSettle("a", o.sale("S"))
+		o.restart()
+		o.gateway.Network = registerDown{o.network}
+		o.send("hold", o.request(hold, "S", "</ReqDtls>", fmt.Sprintf("$0<AddtlInf><Qty><FaceAmt>%d</FaceAmt></Qty></AddtlInf>", face)))
+		o.run(3)
+		o.gateway.Network = o.network
+		if o.settle(); (o.useOf(1, "S").Progress.Held != 0) != (face == 500) {
+			t.Errorf("a hold for %d has had\n%s", face, o.summary())
+		}
+	}
+}
+
 func TestAReleaseWithAFaceAmountWaitsForAUnitThatWasNeverRead(t *testing.T) {
 	o := inMemory(t)
 	o.sendAndSettle("a", o.sale("S", onHold...))
 	o.restart()
 	o.gateway.Network = registerDown{o.network}
-	o.send("b", o.release("S", "</ReqDtls>", "$0<AddtlInf><Qty><FaceAmt>999</FaceAmt></Qty></AddtlInf>"))
+	o.send("b", o.release("S", "</ReqDtls>", "$0<AddtlInf><Qty><FaceAmt>5</FaceAmt></Qty></AddtlInf>")) // It would fit a bond in hundredths.
 	o.run(3)
 	o.gateway.Network = o.network
 	if o.settle(); o.useOf(1, "S").Progress.Held == 0 {
-		t.Errorf("a release for 999 has had\n%s", o.summary())
+		t.Errorf("a release for 5 has had\n%s", o.summary())
 	}
 }
 

@@ -109,10 +109,16 @@ func (c comparison) compareSecurities(holder, quantity *element, code string) {
 		return
 	}
 	decimals, isKnown := c.lastDecimals(in.ISIN)
-	if !isKnown && quantity.name == "FaceAmt" { // The caller knows that its register has failed, and whether the request can wait.
-		return
+	isWholeBy := func(decimals int) bool {
+		units, valid := unitsOf(quantity, decimals)
+		return valid && units == in.Quantity
 	}
-	if units, valid := unitsOf(quantity, decimals); !valid || units != in.Quantity {
+	isWhole := isWholeBy(decimals)
+	// A bond's unit may be unknown, and the caller knows whether the request can wait for it. But some unit must fit.
+	for other := 0; !isKnown && other <= instruction.MaxFaceDecimals; other++ {
+		isWhole = isWhole || isWholeBy(other)
+	}
+	if !isWhole {
 		c.differs(code, "Qty, which must be the whole,", c.quantityInWords(in.ISIN, in.Quantity))
 	}
 }

@@ -63,3 +63,19 @@ func (m Movement) withTurnedSender() Movement {
 	}
 	return m
 }
+
+// begunRepayments keeps an export from a cursor of release 0.3 from giving half of a repayment's supply. That release gave
+// none, and they lie in several outcomes. So a repayment that began before the cursor has none at all, like those that ended before it.
+// It has the refs of those that began later, and is nil for any other cursor.
+type begunRepayments map[string]bool
+
+// beganEarlier takes each outcome from the cursor's on, and reports whether it is part of a repayment that began before that.
+func (later begunRepayments) beganEarlier(r *receipt.Receipt, issuer uint64) bool {
+	in := &r.Instruction
+	if later == nil || in.Sender() != issuer || in.Kind != instruction.Repay && in.Kind != instruction.Principal {
+		return false
+	} else if in.Kind == instruction.Repay && !r.Outcome.Ended() {
+		later[in.Ref] = true
+	}
+	return !later[in.Ref]
+}

@@ -9,7 +9,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api/apitest"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
-	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 func TestAStatementOfRelease03WithAClosingLegAndARepaymentStillVerifies(t *testing.T) {
@@ -45,9 +44,6 @@ func TestAStatementOfRelease03WithAClosingLegAndARepaymentStillVerifies(t *testi
 
 // The issuer holds some of the bonds itself, and the last row that release 0.3 gave it is the repayment's rounding.
 func TestACursorOfRelease03GetsAllOfARepaymentsSupplyOrNone(t *testing.T) {
-	if openbug.Fails(t, 1575, "only some") {
-		return
-	}
 	p := newPast(t)
 	issuer := instruction.Account{Member: 1, ID: "0"}
 	for hour, in := range []instruction.Instruction{
@@ -62,8 +58,32 @@ func TestACursorOfRelease03GetsAllOfARepaymentsSupplyOrNone(t *testing.T) {
 	p.stepAt(2*day, 16)
 	p.connect()
 	s, all := p.drawDay(1, 0), must.Get(p.export(Export{}))
-	last := all[slices.IndexFunc(all, func(m Movement) bool { return m.ID.String() == s.Movements[len(s.Movements)-1].ID.String() })]
-	if rest := must.Get(p.export(Export{After: &last.ID})); len(rest) != 0 && len(rest) != len(s.Supply) {
-		t.Errorf("after %v it gets only some of the %d rows of supply: %+v", last.ID, len(s.Supply), rest)
+	isSupply := func(m Movement) bool { return m.Account == "" }
+	if len(s.Supply) < 2 {
+		t.Fatalf("the supply is %+v", s.Supply)
+	}
+	for i, row := range all {
+		if rest := must.Get(p.export(Export{After: new(must.Get(ParseCursor(row.ID.Cursor())))})); len(rest) != len(all)-i-1 {
+			t.Errorf("after %v of this release it gets %d of %d rows", row.ID, len(rest), len(all)-i-1)
+		}
+		if isSupply(row) {
+			continue
+		}
+		// It stops after each row, and goes on from that row's cursor.
+		row.ID.isOf03 = true
+		supply, got := 0, 0
+		for cursor := row.ID.Cursor(); ; got++ {
+			rest := must.Get(p.export(Export{After: new(must.Get(ParseCursor(cursor)))}))
+			if len(rest) == 0 {
+				break
+			} else if cursor = rest[0].ID.Cursor(); isSupply(rest[0]) {
+				supply++
+			}
+		}
+		if supply != 0 && supply != len(s.Supply) || i == 0 && supply == 0 {
+			t.Errorf("after %v it gets only some of the %d rows of supply: %d", row.ID, len(s.Supply), supply)
+		} else if moved := slices.DeleteFunc(slices.Clone(all[i+1:]), isSupply); got-supply != len(moved) {
+			t.Errorf("after %v it gets %d of %d movements", row.ID, got-supply, len(moved))
+		}
 	}
 }

@@ -78,6 +78,10 @@ func (e Export) Events(ctx context.Context, c *client.Client, signer instruction
 	errShort := fmt.Errorf("the history does not reach movement %v: %w", after, ErrGivenUp)
 	began := milliseconds(time.Now())
 	var head *receipt.Block
+	var repayments begunRepayments
+	if after.isOf03 {
+		repayments = begunRepayments{}
+	}
 	err := c.Feed(ctx, signer, request, func(page *receipt.FeedPage) error {
 		head = page.Head
 		if last != nil && page.Before != last.After {
@@ -105,17 +109,25 @@ func (e Export) Events(ctx context.Context, c *client.Client, signer instruction
 		}
 		for i, outcome := range page.Outcomes {
 			if outcome.Receipt == nil {
+				repayments = nil // It may be a repayment's start.
 				continue
 			} else if e.Show != nil {
 				outcome.Receipt = e.Show(outcome.Receipt)
 			}
 			moved, supplied := Describe(outcome, signer.Member, calendar)
+			isOf03 := repayments.beganEarlier(outcome.Receipt, signer.Member)
+			if isOf03 {
+				supplied = nil
+				for i := range moved {
+					moved[i].ID.isOf03 = true
+				}
+			}
 			if len(supplied) > 0 {
 				supplied[len(supplied)-1].ID.isLast = true
 			} else if len(moved) > 0 {
 				moved[len(moved)-1].ID.isLast = true
 			}
-			end := ID{Member: signer.Member, Outcome: outcome.Number, Leg: maxLegs, chain: marks[i]}
+			end := ID{Member: signer.Member, Outcome: outcome.Number, Leg: maxLegs, chain: marks[i], isOf03: isOf03}
 			event := Event{outcome.Receipt, end, unread(moved, marks[i]), unread(supplied, marks[i])}
 			if isNew := e.After == nil || outcome.Number > after.Outcome; isNew && outcome.AsOf() >= e.Since || len(event.Movements)+len(event.Supply) > 0 {
 				each(event)

@@ -38,6 +38,8 @@ type ID struct {
 	// chain is set by an export, and is only in the text of a Cursor. So is isLast, for the last movement of an outcome.
 	chain  mark
 	isLast bool
+	// isOf03 marks a cursor whose owner has none of the supply of a repayment that is under way.
+	isOf03 bool
 }
 
 func (id ID) String() string {

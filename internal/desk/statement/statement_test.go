@@ -28,10 +28,7 @@ func TestAMatchedTradeCountsOnce(t *testing.T) {
 			after, want = append(after, client.Position{Account: "20", Asset: bond, Quantity: 5}), append(want, client.Position{Account: "20", Asset: "USD", Quantity: 70})
 		}
 		before := func(after []client.Position) ([]client.Position, error) {
-			held := positions{}
-			for _, p := range after {
-				held.add(p.Account, p.Asset, int64(p.Quantity))
-			}
+			held := positions{after, map[client.Position]int64{}}
 			held.move(moved, -1)
 			return held.list()
 		}

@@ -49,7 +49,10 @@ type certificate struct {
 // serveBlock finds a final block by ?height=, or by at least the start of its ?hash=.
 func (c *Console) serveBlock(response http.ResponseWriter, request *http.Request) {
 	status, err := c.look(request.Context())
-	if err != nil || !status.Current {
+	if err == nil && !status.Current && status.Condition == "retired" {
+		http.Error(response, "this node has retired, so ask another", http.StatusNotFound)
+		return
+	} else if err != nil || !status.Current {
 		http.Error(response, "this node is not sure yet that its chain is the newest", http.StatusServiceUnavailable)
 		return
 	}

@@ -48,6 +48,7 @@ type finalBlock struct {
 	LongestWait  int64   `json:"longest_wait_ms"`
 	MeanWait     int64   `json:"mean_wait_ms"`
 	present      stake.Set
+	table        *stake.Table
 }
 
 // history holds the newest blocks, oldest first. Blocks that the node fetched in bulk, while catching up, are not among
@@ -75,7 +76,7 @@ func (c *Console) Finalized(final chain.FinalBlock, measures Measures) {
 	block := finalBlock{
 		attestedBlock: attestedBlock{final.Height, final.Iteration, final.Hash()}, Proposer: proposerOf(c.node.Network, final.Block),
 		FinalAt: time.Now().UnixMilli(), Settled: measures.Settled, Refused: measures.Refused,
-		SharePresent: float64(table.Sum(measures.Present)) / float64(table.Total()), present: measures.Present,
+		SharePresent: float64(table.Sum(measures.Present)) / float64(table.Total()), present: measures.Present, table: table,
 		LongestWait: measures.LongestWait.Milliseconds(), MeanWait: measures.MeanWait.Milliseconds(),
 	}
 	c.add(block, final)

@@ -107,7 +107,9 @@ func (c *Console) serveValidator(response http.ResponseWriter, request *http.Req
 	page := validatorPage{Version: c.node.VersionOf(stake.Index(index))}
 	_, recent := c.blocks(0)
 	for _, block := range recent {
-		if len(block.present) > 0 && !chain.IsClosing(block.Height) {
+		// An observer knows only the signers of certificates, which leave out some who have voted.
+		isCalled := c.node.ObserverOf == nil && block.table.Has(stake.Index(index)) && block.table.Of(stake.Index(index)) > 0
+		if isCalled && len(block.present) > 0 && !chain.IsClosing(block.Height) {
 			page.RollCalls = append(page.RollCalls, rollCall{block.Height, block.FinalAt, block.present.Has(stake.Index(index))})
 		}
 	}

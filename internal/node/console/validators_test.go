@@ -9,13 +9,9 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain/chaintest"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
-	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 func TestANewcomerHasMissedNoRollCallFromBeforeItJoined(t *testing.T) {
-	if openbug.Fails(t, 1484, "from before it joined") {
-		return
-	}
 	operator := instruction.Signer{Member: 1, Secret: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))}
 	network := chaintest.New(t, []uint64{1, 2, 3}, func(file *genesis.File) {
 		file.Members = []genesis.Member{{ID: operator.Member, Key: genesis.Key(operator.Secret.Public().(ed25519.PublicKey))}}
@@ -29,5 +25,15 @@ func TestANewcomerHasMissedNoRollCallFromBeforeItJoined(t *testing.T) {
 	f.read("/validator.json?index=3", &page)
 	if calls := page.RollCalls; len(calls) != 1 || !calls[0].Present {
 		t.Errorf("its page has a roll call from before it joined: %+v", calls)
+	}
+}
+
+func TestAnObserverShowsNoRollCalls(t *testing.T) {
+	network := chaintest.New(t, []uint64{1, 1, 1, 1})
+	f := &fixture{T: t, Console: New(Node{Network: network.History.First(), ObserverOf: new(uint64(1)), VersionOf: func(stake.Index) uint32 { return 0 }})}
+	f.Finalized(finalAt(1, 0), Measures{Present: stake.SetOf(0, 1, 2)})
+	var page validatorPage
+	if f.read("/validator.json?index=3", &page); len(page.RollCalls) > 0 {
+		t.Errorf("a certificate's signers are taken for a roll call: %+v", page.RollCalls)
 	}
 }

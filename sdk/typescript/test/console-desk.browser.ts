@@ -57,6 +57,49 @@ test("the console's long lists, closing legs and silent validators", { timeout: 
     assert.match(await page.innerText("#page .facts"), /account for locks[^]*Price, paid outside\s+198,750.00 EUR\s+Paid through\s+.+ \(1\)\s+Common ref\s+DEAL-1/);
   });
 
+  await t.test("lists a user's rights in its receipt", async () => {
+    const key = devnet.run("keygen", "user", "--plain", "--member", "3", "--out", "anna.key").trim();
+    as(3, `user add --ref U-1 --name anna --public-key ${key} --role instruct --accounts CLIENT-* --prefix A- --limit USD=497.50 --daily-limit USD=1000.00 --limit bonds=7`);
+    as(3, "void --ref V-2");
+    await page.fill("#ref", "U-1");
+    await page.press("#ref", "Enter");
+    await shows(page, "#page .banner", "the user has these rights");
+    const facts = await page.innerText("#page .facts");
+    assert.match(facts, /Role\s+instruct\s+Accounts\s+CLIENT-\*\s+Refs begin with\s+A-/);
+    assert.match(facts, /USD: 497.50 at once, 1,000.00 a day/);
+    assert.match(facts, /bonds: 7 at once, 7 a day/);
+  });
+
+  // A devnet has no supervisor, so the freeze is put into the node's answer.
+  await t.test("says what is frozen", async () => {
+    await page.route("**/ListPositions", (route) => (route.request().postDataJSON().frozen
+      ? route.fulfill({ json: { height: "9", positions: [{ owner: "3", account: "1" }, { asset: "XS0000000017" }] } }) : route.continue()));
+    await page.click("header >> text=Desk");
+    await shows(page, "#page .card", /^Frozen.*Account1, of .+ \(3\)BondXS0000000017/);
+    await page.unroute("**/ListPositions");
+  });
+
+  await t.test("finds a validator as reasons spell it, and by part of its name", async () => {
+    const search = async (query: string) => (await page.fill("#search input", query), page.press("#search input", "Enter"));
+    await search("validator 1");
+    await shows(page, "#page .facts", /^Index1/);
+    const name = await page.innerText("#page h2");
+    await search(name.slice(0, -1));
+    await shows(page, "#page .note", new RegExp(`Validators with such a name:.*${name}`));
+  });
+
+  await t.test("says that a change with enough stake waits for relays, and lets the keyboard pass the blocks", async () => {
+    await page.route("**/overview.json*", async (route) => {
+      const proposal = { epoch: 1, version: 5, stake_ready: 93, stake_needed: 67, stake_total: 100 };
+      await route.fulfill({ json: { ...(await (await route.fetch()).json()), proposal } });
+    });
+    await page.click("header >> text=Network");
+    await shows(page, "#proposal", "it also waits for the new table’s relays");
+    await page.unrouteAll({ behavior: "ignoreErrors" });
+    await page.locator("#block-rows a").first().waitFor();
+    assert.equal(await page.locator("#block-rows a:not([tabindex='-1'])").count(), 0);
+  });
+
   await t.test("warns of a validator that has frozen beside its ledger node", async () => {
     const ledgerNode = execFileSync("pgrep", ["-f", `ledger-node .*${devnet.directory}/validators/${watched}$`], { encoding: "utf8" }).trim();
     const validator = Number(execFileSync("ps", ["-o", "ppid=", "-p", ledgerNode], { encoding: "utf8" }));

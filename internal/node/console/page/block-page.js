@@ -17,7 +17,7 @@ function summary({ network, overview }, block) {
     ["Proposer", block.proposer !== undefined && validatorLink(network, block.proposer)],
     ["Voted on by", block.joint ? `the table of epoch ${block.epoch} and the one before it, jointly` : `the table of epoch ${block.epoch}`],
     ["Batches", block.proposer !== undefined && block.batches !== undefined && count(block.batches)],
-    ["Instructions", seen && (!closes(block) || seen.settled + seen.refused > 0) && keepsLedger(overview) && `${count(seen.settled)} settled, ${count(seen.refused)} refused`],
+    ["Instructions ended", seen && (!closes(block) || seen.settled + seen.refused > 0) && keepsLedger(overview) && `${count(seen.settled)} settled, ${count(seen.refused)} refused`],
     ["Longest wait", seen?.longest_wait_ms > 0 && `${(seen.longest_wait_ms / 1000).toFixed(1)} s at this node`],
   ]));
 }

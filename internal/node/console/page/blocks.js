@@ -21,11 +21,13 @@ function row({ network, overview }, block, stage) {
   const final = stage === "final";
   // Until a block is final it has no outcomes to count, a closing block seldom has any, and a leaf sees none.
   const outcomes = (number) => html("td", { class: "number" }, final && (!closes(block) || block.settled + block.refused > 0) && keepsLedger(overview) ? count(number) : "–");
+  // The search finds each of these too, so the keyboard need not pass a hundred links on its way to the next card.
+  const skipped = (link) => Object.assign(link, { tabIndex: -1 });
   return html("tr", { "data-stage": stage },
-    html("td", {}, final ? blockLink(block.height) : count(block.height)),
+    html("td", {}, final ? skipped(blockLink(block.height)) : count(block.height)),
     html("td", {}, stageBadge(stage)),
     html("td", {}, `${block.iteration} `, html("small", { class: closes(block) && !block.replaced ? "routine" : "" }, notes.filter(Boolean).join("; "))),
-    html("td", {}, block.proposer === undefined ? "–" : validatorLink(network, block.proposer)),
+    html("td", {}, block.proposer === undefined ? "–" : skipped(validatorLink(network, block.proposer))),
     outcomes(block.settled), outcomes(block.refused),
     html("td", { class: "number" }, html("code", { title: block.hash }, block.hash.slice(0, 8))));
 }

@@ -11,7 +11,7 @@ function announce(condition, reason, absent = "") {
   document.body.dataset.condition = condition;
   document.title = `${verdicts[condition]} · Tidewater`;
   say("verdict", verdicts[condition]);
-  say("reason", reason);
+  say("reason", condition === "healthy" ? reason : `${reason} ${absent}`.trim());
   say("trouble", `${verdicts[condition]}. ${reason} ${absent}`.trim());
   byId("trouble").hidden = !byId("overview").hidden || condition === "healthy";
 }
@@ -53,13 +53,15 @@ function whoIsAbsent(view) {
   return `Absent: ${absent.slice(0, namedAbsent).map(({ name }) => name).join(", ")}${more}.`;
 }
 
-function drawProposal({ overview: { proposal }, network }) {
+function drawProposal({ overview: { proposal }, network, final }) {
   byId("proposal").hidden = !proposal;
   if (!proposal) return;
   const share = (stake) => percent(shareOf(stake ?? 0, proposal.stake_total));
   const what = proposal.version === network.version ? "A change" : `Protocol version ${proposal.version}`;
   const when = proposal.earliest_height ? `, and no sooner than height ${count(proposal.earliest_height)}` : "";
-  say("proposal", `${what} is proposed as epoch ${proposal.epoch}. ${share(proposal.stake_ready)} of its stake is ready. It starts at ${share(proposal.stake_needed)}${when}.`);
+  const isDue = BigInt(proposal.stake_ready ?? 0) >= BigInt(proposal.stake_needed ?? 0) && !(proposal.earliest_height > final.at(-1)?.height);
+  const rest = isDue ? " That is enough, but it also waits for the new table’s relays. If it stays so, see that each runs, with an approved build." : "";
+  say("proposal", `${what} is proposed as epoch ${proposal.epoch}. ${share(proposal.stake_ready)} of its stake is ready. It starts at ${share(proposal.stake_needed)}${when}.${rest}`);
 }
 
 function drawClock({ current, settlement_clock: clock }) {

@@ -69,6 +69,13 @@ async function pledged(network) {
   return listing.rows.length ? [listingCard("Pledged to you", listing, ["Owner", "Account", "Asset", "#Quantity"], toRow, "tidewater positions --pledged")] : [];
 }
 
+/** frozen gives no card if no bond is frozen, nor any account that the key reads. */
+async function frozen() {
+  const listing = await list("ListPositions", "positions", { frozen: true }).catch((error) => ({ rows: ifRefusal(error) && [] }));
+  const toRow = ({ owner, account, asset }) => (asset ? ["Bond", asset] : ["Account", `${account}, of ${firm(owner ?? "0")}`]);
+  return listing.rows.length ? [listingCard("Frozen: trades in these wait, whatever the forecast says", listing, ["What", "Which"], toRow, "tidewater frozen")] : [];
+}
+
 /** forecast gives no cards if nothing is due, or the key may read only some accounts. */
 async function forecast(network) {
   const page = await call("GetForecast", token, { days: 5 }).catch((error) => (error instanceof NoAnswer ? {} : undefined));
@@ -248,6 +255,7 @@ export async function deskPage(view, account) {
     const refusal = (error) => card("Positions", html("p", { class: "problem" }, sentence(ifRefusal(error).message)));
     const cards = [openTrades(view, me, trades), await positions(network, me, account).catch(refusal)];
     if (account) cards.reverse(); // What was asked for comes first.
+    cards.unshift(...(await frozen()));
     cards.push(...(await pledged(network)), ...(await forecast(network)));
     const close = Object.assign(html("button", {}, "Close"), { onclick: () => openWith("") });
     return [

@@ -2,7 +2,7 @@
 
 import { blockPage } from "./block-page.js";
 import { addressOfRef, deskPage, refPage } from "./desk-page.js";
-import { byId, card, go, html, note, redraw, sentence } from "./elements.js";
+import { byId, card, go, html, note, redraw, sentence, validatorLink } from "./elements.js";
 import { NoAnswer } from "./node.js";
 import { validatorPage, validatorsPage } from "./validator-pages.js";
 
@@ -16,6 +16,7 @@ const pages = {
   ref: refPage,
 };
 
+const maxAlike = 10;
 const livePages = ["validator", "validators"];
 
 function route() {
@@ -27,7 +28,7 @@ export const isOverview = () => !route();
 
 /** find takes a query that could be either a height or a hash for a height only if the chain is that long. */
 function find({ network, final }, query) {
-  const named = network.validators.find((each) => each.name === query || `#${each.index}` === query)
+  const named = network.validators.find((each) => each.name === query || [`#${each.index}`, `validator ${each.index}`].includes(query.toLowerCase()))
     ?? network.validators.find((each) => each.name.toLowerCase() === query.toLowerCase());
   const digits = query.replaceAll(",", "");
   const isHash = /^[0-9a-f]{8,64}$/i.test(query);
@@ -48,6 +49,8 @@ async function show(view, drawOverview, top = 0) {
   const elements = wanted ? await draw().catch((error) => [card("Nothing to show", html("p", {}, sentence((failure = error).message)))]) : [];
   if (location.hash !== address) return;
   if (searched && ["block", "hash"].includes(wanted?.name)) elements.unshift(note("Or ", html("a", { href: addressOfRef(searched) }, `find the ref ${searched}`), "."));
+  const alike = searched && wanted?.name === "ref" ? view.network.validators.filter(({ name }) => name.toLowerCase().includes(searched.toLowerCase())) : [];
+  if (alike.length) elements.unshift(note("Validators with such a name: ", ...alike.slice(0, maxAlike).flatMap(({ index }) => [validatorLink(view.network, index), " "])));
   [searched, awaitsNode] = ["", failure instanceof NoAnswer];
   const focused = byId("page").querySelector("nav a:focus")?.textContent;
   byId("page").replaceChildren(...elements);

@@ -9,7 +9,7 @@ export const banner = (kind, title, detail) => html("p", { class: `banner ${kind
 
 /** What took effect and moved nothing has not "settled", in a desk's words. */
 const effects = { CANCEL: "the trade is cancelled", HOLD: "put on hold", RELEASE: "released", MODIFY: "changed", APPROVE: "approved",
-  AMEND: "the amendment is accepted", ADD_USER: "the user has these rights", REVOKE_USER: "the user is revoked" };
+  AMEND: "the amendment is accepted", ADD_USER: "the user has these rights", REVOKE_USER: "the user is revoked", FREEZE: "frozen", THAW: "thawed" };
 
 /** A sweep's ending doesn't say what it has moved. Only the refusals that it gets as it enters prove that it has moved nothing. */
 const refusalsOnEntry = ["expired", "ref already used", "unknown member", "member suspended", "unknown account", "unknown currency", "limit reached",
@@ -73,6 +73,12 @@ function ifRestarted({ restart, mayLackRestart }) {
   return rests && note(rests);
 }
 
+/** rights are a user's. In the file, a limit reads ASSET=EACH/DAILY, in the asset's smallest units. */
+function rights(network, { kind, accounts, prefix, until, limits }) {
+  const limit = (text) => text.replace(/^(.+)=(\d+)\/(\d+)$/, (_, asset, each, daily) => `${asset}: ${amount(network, each, asset)} at once, ${amount(network, daily, asset)} a day`);
+  return kind === "ADD_USER" ? [["Accounts", accounts ?? "all"], ["Refs begin with", prefix], ["Until", until], ["Limits", limits?.split(" ").map(limit).join("; ")]] : [];
+}
+
 export function describeReceipt(network, receipt, signers = []) {
   const { file, block, progress } = receipt;
   const account = (member, number) => member && `${network.firm(member)}, account ${number}`;
@@ -80,11 +86,14 @@ export function describeReceipt(network, receipt, signers = []) {
   return [headline(receipt), ifRetired(receipt, "A party to it can get a fresh proof with tidewater status."), ifRestarted(receipt), facts([
     ["Instruction", `${file.kind} “${file.ref}” by ${network.firm(file.sender)}`],
     ["From", account(file[`${from}_member`], file[`${from}_account`])],
-    ["To", account(file[`${to}_member`], file[`${to}_account`])],
+    [["FREEZE", "THAW"].includes(file.kind) ? "Account" : "To", account(file[`${to}_member`], file[`${to}_account`])],
     ...figures(network, receipt),
     ["Settles with", file.with], ["Settles after", file.after], ["From’s cash account", file[`${from}_cash_account`]], ["To’s cash account", file[`${to}_cash_account`]],
     ["Target", file.target], ["Subject", file.subject && network.firm(file.subject)], ["Name", file.name], ["Asset", file.asset],
     ["Terms", file.minimum && [`in ${file.currency}`, file.maturity && `maturing ${file.maturity}`, `at least ${count(BigInt(file.minimum))}`, `in multiples of ${count(BigInt(file.multiple))}`].filter(Boolean).join(", ")],
+    ["Bond", ["FREEZE", "THAW"].includes(file.kind) && file.isin],
+    ["Role", file.role], ...rights(network, file),
+    ["Amendment", file.amendment && "This page can’t put it in words: tidewater verify does."],
     ["Key", file.key],
     ...signers.map(({ deed, member, keyVersion, name }) => [deed, `${network.firm(member)}, ${name ? `by its user “${name}”` : `with version ${keyVersion} of its key`}`]),
     ["Holiday", file.date], ["Business date", file.business_date],

@@ -4,7 +4,7 @@ import { blockLink, card, count, facts, html, note, percent, stakeShare, table, 
 import { ask } from "./node.js";
 import { stateOf } from "./validators.js";
 
-const roleOf = ({ stake, relay, convicted }) => (convicted ? "convicted" : stake === 0n ? "no stake" : relay ? "relay" : "leaf");
+const roleOf = ({ stake, relay, convicted }) => (convicted ? "convicted" : stake === 0n ? "retired, or without stake" : relay ? "relay" : "leaf");
 
 function presenceOf(view) {
   const state = stateOf(view);
