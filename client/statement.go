@@ -68,6 +68,8 @@ func (q *statementQuery) ask(ctx context.Context, n *Connection) (*receipt.State
 	statement, err := proven(ctx, n, func(proof []byte) (*receipt.Statement, error) { return verifier.OpenStatement(proof, read.list) }, read.proof)
 	if err == nil && (statement.Member != q.signer.Member || statement.Height < q.atLeast) {
 		return nil, fmt.Errorf("%w: the statement is another member's, or older than was asked for", ErrForged)
+	} else if newest := verifier.Epoch(); err == nil && statement.Epoch < newest { // As in checkHead. The next checkpoint has a newer proof.
+		return nil, fmt.Errorf("the node's newest statement is of epoch %d, but the chain has reached epoch %d", statement.Epoch, newest)
 	}
 	return statement, err
 }

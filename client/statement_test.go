@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -142,6 +143,35 @@ func FuzzVerifyStatement(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if s, err := c.receipts.VerifyStatement(data); err == nil && s.Member == genuine.Member && !slices.Equal(s.Positions, genuine.Positions) {
 			t.Fatalf("%v passed", s.Positions)
+		}
+	})
+}
+
+func TestAStatementOfARetiredTableIsNotTaken(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		network := startChain(t, 2, shortCheckpoints)
+		founders, amendments := nodesOf(network), moveEveryone(network)
+		network.Run(testInterval)
+		c, ctx := startClient(t, Options{Genesis: network.Genesis, Nodes: founders}), testContext(t)
+		must.Get(c.Statement(ctx, payer, 1))
+		founder := c.Connect(founders[0])
+		old := must.Get(founder.service().GetStatement(must.Get(founder.as(ctx, payer)), &v1.GetStatementRequest{Height: 1}))
+		liar := c.Connect(startLiar(t, network, 1, lie{any: func(response proto.Message) {
+			if page, is := response.(*v1.GetStatementResponse); is {
+				proto.Reset(page)
+				proto.Merge(page, old)
+			}
+		}}))
+		query := &statementQuery{signer: payer, atLeast: 1}
+		query.allowance.Store(firstAllowance)
+		must.Get(query.ask(ctx, liar))
+		network.StartChange(amendments...)
+		settleUntil(t, c, network, 1)
+		if taken, err := query.ask(ctx, liar); err == nil || !strings.Contains(err.Error(), "has reached epoch 1") {
+			t.Errorf("got %+v, %v", taken, err)
+		}
+		if newest := must.Get(c.Statement(ctx, payer, 1)); newest.Epoch != 1 {
+			t.Errorf("got one of epoch %d", newest.Epoch)
 		}
 	})
 }

@@ -7,6 +7,8 @@ import (
 	"encoding/csv"
 	"fmt"
 	"io"
+	"runtime/debug"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -160,6 +162,7 @@ it to "tidewater submit". What is pledged or locked stays, so make another file 
 				l.prefix = fmt.Sprint(l.of, "-")
 			}
 			return l.runAsSupervisor(command, supervisor, func(ctx context.Context, c *client.Client, member instruction.Signer) error {
+				defer debug.SetGCPercent(debug.SetGCPercent(thriftyGC))
 				only := l.accounts.ID
 				if strings.HasSuffix(only, "*") {
 					only = ""
@@ -170,6 +173,9 @@ it to "tidewater submit". What is pledged or locked stays, so make another file 
 				}
 				if err != nil {
 					return err
+				}
+				if !slices.ContainsFunc(held.Positions, func(p client.Position) bool { return instruction.AccountFits(l.accounts.ID, p.Account) }) {
+					command.PrintErrf("No account that fits %v holds anything.\n", l.accounts)
 				}
 				return l.write(command.OutOrStdout(), held.Positions)
 			})

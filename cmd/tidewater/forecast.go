@@ -60,7 +60,7 @@ The forecast has no proof: it is the word of your own node, or of nodes with a t
 // forecastOf takes and gives the desk's names for its accounts.
 func (d *desk) forecastOf(ctx context.Context, c *client.Client, signer instruction.Signer, days uint32, account string) (f client.Forecast, err error) {
 	if account, err = concealAccountFlag(d.names, signer.Member, account); err == nil {
-		f, err = readForecast(ctx, c, signer, days, account)
+		f, err = d.readForecast(ctx, c, signer, days, account)
 	}
 	for i := range f.Days {
 		f.Days[i].Account = d.names.ShowAccount(instruction.Account{Member: signer.Member, ID: f.Days[i].Account})
@@ -70,7 +70,8 @@ func (d *desk) forecastOf(ctx context.Context, c *client.Client, signer instruct
 }
 
 // readForecast refuses an account that is not open, whose empty forecast would look like no shortfall.
-func readForecast(ctx context.Context, c *client.Client, signer instruction.Signer, days uint32, account string) (client.Forecast, error) {
+func (d *desk) readForecast(ctx context.Context, c *client.Client, signer instruction.Signer, days uint32, account string) (client.Forecast, error) {
+	shown := func(id string) string { return d.names.ShowAccount(instruction.Account{Member: signer.Member, ID: id}) }
 	if account == "" {
 		return c.Forecast(ctx, signer, days, "")
 	}
@@ -84,10 +85,10 @@ func readForecast(ctx context.Context, c *client.Client, signer instruction.Sign
 		} else if cash == name {
 			return c.Forecast(ctx, signer, days, name)
 		} else if cash != "" {
-			return client.Forecast{}, &instruction.FieldError{Field: "account", Problem: fmt.Sprintf("%q pays and is paid in %q: name that, or none", name, cash)}
+			return client.Forecast{}, &instruction.FieldError{Field: "account", Problem: fmt.Sprintf("%q pays and is paid in %q: name that, or none", shown(name), shown(cash))}
 		}
 	}
-	return client.Forecast{}, &instruction.FieldError{Field: "account", Problem: fmt.Sprintf("you have opened no account %q", account)}
+	return client.Forecast{}, &instruction.FieldError{Field: "account", Problem: fmt.Sprintf("you have opened no account %q", shown(account))}
 }
 
 func printForecast(output io.Writer, f client.Forecast) error {

@@ -3,7 +3,6 @@ package main
 import (
 	"bufio"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -43,6 +42,9 @@ that there is.`,
 				statement, err := d.readPositions(ctx, c, signer, account, command.Flags().Changed("account"))
 				if err != nil {
 					return err
+				}
+				if command.Flags().Changed("account") && len(statement.Positions) == 0 {
+					command.PrintErrf("The account %q holds nothing, or has not been opened.\n", account)
 				}
 				if statement.Positions = d.names.Positions(signer.Member, statement.Positions); d.json {
 					return printPositionsJSON(command.OutOrStdout(), statement)
@@ -173,19 +175,6 @@ func printPositions(output io.Writer, positions []client.Position) error {
 	return errors.Join(table.Flush(), buffered.Flush())
 }
 
-// printPositionsJSON writes what cli.PrintJSON would, a position at a time.
 func printPositionsJSON(output io.Writer, statement client.AccountStatement) error {
-	if len(statement.Positions) == 0 {
-		return cli.PrintJSON(output, statement)
-	}
-	validator, _ := json.Marshal(statement.Validator) // Any string can be encoded, and so can a position.
-	buffered, separator := bufio.NewWriter(output), ""
-	fmt.Fprintf(buffered, "{\n  \"final_height\": %d,\n  \"validator\": %s,\n  \"positions\": [", statement.Height, validator)
-	for _, position := range statement.Positions {
-		row, _ := json.MarshalIndent(position, "    ", "  ")
-		fmt.Fprintf(buffered, "%s\n    %s", separator, row)
-		separator = ","
-	}
-	buffered.WriteString("\n  ]\n}\n")
-	return buffered.Flush()
+	return cli.PrintLongJSON(output, &statement, cli.Long("positions", &statement.Positions))
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"encoding/csv"
+	"encoding/json"
 	"fmt"
 	"slices"
 	"strings"
@@ -83,6 +84,22 @@ func TestPositionsAreWrittenAsJSONOneAtATimeJustAsAtOnce(t *testing.T) {
 		must.Succeed(t, printPositionsJSON(&got, held))
 		if must.Succeed(t, cli.PrintJSON(&want, held)); got.String() != want.String() {
 			t.Errorf("got %s, want %s", &got, &want)
+		}
+	}
+}
+
+func TestAStatementIsPrintedAlikeWhetherOrNotItsOpenTradesStayPacked(t *testing.T) {
+	_, expect := openDesk(t)
+	expect("transfer --key 1.key --ref NOW --from 1/0 --to 2/0"+bonds+"5", "outcome settled", "")
+	expect("deliver --key 1.key --ref OPEN --no-wait"+trade, "unmatched", "")
+	var drawn struct {
+		ToHeight uint64 `json:"to_height"`
+	}
+	must.Succeed(t, json.Unmarshal([]byte(expect("statement --key 1.key --json", `"ref": "OPEN"`, "")), &drawn))
+	for _, form := range []string{"", " --json"} {
+		line := fmt.Sprint("statement --key 1.key --to-height ", drawn.ToHeight, form)
+		if lean, whole := expect(line, "OPEN", ""), expect(line+" --proof day.json", "OPEN", ""); lean != whole {
+			t.Errorf("with a proof it prints\n%s\nand without\n%s", whole, lean)
 		}
 	}
 }

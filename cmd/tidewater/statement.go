@@ -79,8 +79,8 @@ func (d *memberDesk) runUntimed(command *cobra.Command, act func(context.Context
 }
 
 func (r *statementRequest) export(ctx context.Context, command *cobra.Command, c *client.Client, signer instruction.Signer) error {
-	if r.proof == "" && !r.json {
-		ctx = statement.OnlyForCSV(ctx)
+	if r.proof == "" {
+		ctx = statement.OnlyToPrint(ctx)
 	}
 	defer debug.SetGCPercent(debug.SetGCPercent(thriftyGC))
 	drawn, err := r.draw(ctx, c, signer)
@@ -91,7 +91,8 @@ func (r *statementRequest) export(ctx context.Context, command *cobra.Command, c
 		return fmt.Errorf("--proof: %w", err)
 	}
 	if r.names.Statement(drawn); r.json {
-		return cli.PrintJSON(command.OutOrStdout(), drawn)
+		return cli.PrintLongJSON(command.OutOrStdout(), drawn, cli.Long("opening", &drawn.Opening), cli.Long("movements", &drawn.Movements),
+			cli.Long("closing", &drawn.Closing), cli.Long("failed", &drawn.Failed), cli.Long("waiting", &drawn.Waiting, drawn.PackedWaiting))
 	}
 	command.PrintErrf("Member %d, heights %d to %d, proven\n", drawn.Member, drawn.FromHeight, drawn.ToHeight)
 	if drawn.Provisional {

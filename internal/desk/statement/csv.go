@@ -142,9 +142,8 @@ func (s *AccountStatement) WriteCSV(output io.Writer) error {
 	t.addPositions("closing", s.ToHeight, s.Closing)
 	t.addMovements("supply", s.Supply)
 	t.addUnsettled("failed", slices.Values(s.Failed))
-	if t.addUnsettled("waiting", slices.Values(s.Waiting)); s.isLean {
-		t.addUnsettled("waiting", s.unpackWaiting)
-	}
+	t.addUnsettled("waiting", slices.Values(s.Waiting))
+	t.addUnsettled("waiting", s.PackedWaiting)
 	return t.Flush()
 }
 

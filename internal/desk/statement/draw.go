@@ -17,8 +17,8 @@ const patience, pause = time.Minute, 200 * time.Millisecond
 
 type leanKey struct{}
 
-// OnlyForCSV has a statement drawn that is good only for WriteCSV. It keeps no proof, and makes each waiting row as it is written.
-func OnlyForCSV(ctx context.Context) context.Context { return context.WithValue(ctx, leanKey{}, true) }
+// OnlyToPrint has a statement drawn that keeps no proof, and has PackedWaiting in place of Waiting.
+func OnlyToPrint(ctx context.Context) context.Context { return context.WithValue(ctx, leanKey{}, true) }
 
 // Draw makes the signer's statement of the blocks from one height to another. If to is 0, it runs to the newest.
 func Draw(ctx context.Context, c *client.Client, signer instruction.Signer, from, to uint64) (*AccountStatement, error) {

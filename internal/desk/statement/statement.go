@@ -54,6 +54,13 @@ func (s *AccountStatement) unpackWaiting(yield func(Unsettled) bool) {
 	}
 }
 
+// PackedWaiting makes the rows that OnlyToPrint has left out of Waiting, one at a time.
+func (s *AccountStatement) PackedWaiting(yield func(Unsettled) bool) {
+	if s.isLean {
+		s.unpackWaiting(yield)
+	}
+}
+
 // ShowWaiting has each waiting row changed, now or as it is written.
 func (s *AccountStatement) ShowWaiting(show func(*Unsettled)) {
 	for i := range s.Waiting {

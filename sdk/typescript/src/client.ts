@@ -292,7 +292,10 @@ export class Client {
     }
     const statement = await this.nodes.proven(from.node, within(statementWaitMs), () => openStatement(this.verifier, proof, list.kept));
     checkWanted(statement);
-    return statement;
+    if (!this.nodes.isByRetiredTable(statement)) return statement;
+    waiting.throwIfAborted();
+    await sleep(restMs); // That table's keys may have been stolen since. The next checkpoint has a newer proof.
+    return this.statement(from, signer, statement.height + 1n, waiting);
   }
 
   /**

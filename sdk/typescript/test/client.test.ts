@@ -224,6 +224,22 @@ test("asks for a statement until there is one, and no longer than its signal all
   }
 });
 
+test("asks for a later statement if one is proven by a retired table", async (t) => {
+  const leaf = join([new Uint8Array(16), u64(1n), u64(0n), u64(signer.member)]);
+  const parts = join([new Uint8Array(32), hash(u8(0), leaf, hash(new Uint8Array())), new Uint8Array(72)]);
+  const [state, proof] = [hash("tidewater/state 2", parts), toBase64(join([sized(""), parts, leaf, u8(0), u8(0)]))];
+  const post = async (_url: string, body: string) => {
+    if (JSON.parse(body).height !== "1") throw new Error(`it asks for height ${JSON.parse(body).height}`);
+    return JSON.stringify({ height: "1", proof });
+  };
+  const client = new Client({ genesis, nodes: ["https://node"], post });
+  t.mock.method(client.verifier, "verifyBlock", () => ({ ...ours.block, state }));
+  const ask = () => client.statement({ node: "https://node", validator: 0 }, signer, 1n);
+  assert.equal((await ask()).height, 1n);
+  t.mock.getter(client.verifier.history, "latest", () => ({ epoch: 99 }) as typeof client.verifier.history.latest);
+  await assert.rejects(ask(), /it asks for height 2/);
+});
+
 test("doesn't read a very long list again if its proof is another member's", async (t) => {
   const [page, pages] = [new Uint8Array(1 << 20), 33];
   const leaf = join([new Uint8Array(16), u64(1n), u64(0n), u64(signer.member + 1n)]);
