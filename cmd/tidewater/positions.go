@@ -9,6 +9,7 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
 	"github.com/tidewater-clearing/tidewater/client"
@@ -104,13 +105,14 @@ func (d *memberDesk) readPositions(ctx context.Context, c *client.Client, signer
 // inAccount reads one account's positions. An identifier may itself have a slash, so 12/1 is member 12's account 1 unless
 // only an account of that very name holds anything.
 func inAccount(ctx context.Context, c *client.Client, signer instruction.Signer, name string) (client.AccountStatement, error) {
+	isDenied := func(err error) bool { return connect.CodeOf(err) == connect.CodePermissionDenied }
 	read := func(id string) (client.AccountStatement, error) {
 		if err := instruction.CheckAnyAccountID(id); err != nil {
 			return client.AccountStatement{}, err
 		}
 		found, err := c.PositionsIn(ctx, signer, id)
-		if errors.Is(err, client.ErrSomeAccounts) {
-			err = fmt.Errorf("this key may not read the account %q: %w", id, err)
+		if isDenied(err) {
+			err = fmt.Errorf("this key may not read the account %q (%w)", id, err)
 		}
 		return found, err
 	}
@@ -120,12 +122,12 @@ func inAccount(ctx context.Context, c *client.Client, signer instruction.Signer,
 	}
 	short, failure := client.AccountStatement{}, fmt.Errorf("this key is member %d's, and can't read member %d's accounts", signer.Member, full.Member)
 	if full.Member == signer.Member {
-		if short, failure = read(full.ID); len(short.Positions) > 0 || failure != nil && !errors.Is(failure, client.ErrSomeAccounts) {
+		if short, failure = read(full.ID); len(short.Positions) > 0 || failure != nil && !isDenied(failure) {
 			return short, failure
 		}
 	}
 	if instruction.CheckAnyAccountID(name) == nil {
-		if long, err := read(name); len(long.Positions) > 0 || err != nil && !errors.Is(err, client.ErrSomeAccounts) {
+		if long, err := read(name); len(long.Positions) > 0 || err != nil && !isDenied(err) {
 			return long, err
 		}
 	}

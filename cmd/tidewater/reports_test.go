@@ -103,3 +103,9 @@ func TestAStatementIsPrintedAlikeWhetherOrNotItsOpenTradesStayPacked(t *testing.
 		}
 	}
 }
+
+func TestApproveNamesTheSenderOfACosignersRef(t *testing.T) {
+	_, expect := openDesk(t)
+	expect("transfer --key 1.key --key 2.key --ref T --cosigner-ref B --hold --no-wait"+trade, "on hold", "")
+	expect("approve B --key 2.key", "", `instruction "T": approve that ref, with --sender 1`)
+}

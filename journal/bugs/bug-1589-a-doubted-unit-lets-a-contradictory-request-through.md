@@ -8,6 +8,6 @@
 
 **Fix.** Doubt now affects only replies. A request is compared by the unit that was last read, and that is read again if they disagree. If none has been read since the start, a release, a modification or a cancellation with a face amount waits for it, or is refused if a hold is behind it. The unit of a near miss is learnt before its allegement is noted.
 
-**Cost.** A hold that gives its face amount by a unit that has just changed is refused if the nodes are too slow to say so, and is told to come again. Each allegement is looked up twice. As in release 0.3, a hold's face amount goes unchecked if the nodes have not given the unit since the gateway started: to refuse it would let a trade settle whose hold is most likely right.
+**Cost.** A hold that gives its face amount by a unit that has just changed is refused if the nodes are too slow to say so, and is told to come again. Each allegement is looked up twice. If the nodes have not given the unit since the gateway started, see [bug 1920](bug-1920-a-holds-face-amount-went-unchecked.md).
 
 **Tests.** `TestAContradictoryFaceAmountIsRefusedWhateverIsKnownOfTheUnit`, `TestAReleaseWithAFaceAmountWaitsForAUnitThatWasNeverRead` and `TestANearMissInAnotherBondIsAdvisedWithTheFaceAmount`.

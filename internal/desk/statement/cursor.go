@@ -20,19 +20,19 @@ var ErrGivenUp = errors.New("it is of a chain that was given up, or of another n
 type mark [16]byte
 
 // lastSuffix ends the cursor of an outcome's last movement. An export goes on from that without the outcome's block.
-// Any other has innerSuffix, unless it is as release 0.3 wrote it: see begunRepayments.
-const lastSuffix, innerSuffix = "_end", "_on"
+// Any other has innerPrefix before its hash, unless it is as release 0.3 wrote it: see begunRepayments.
+const lastSuffix, innerPrefix = "_end", "on_"
 
 // Cursor returns the id of an exported movement, with a hash that tells its chain from any other.
 func (id ID) Cursor() string {
-	cursor := id.String() + "_" + hex.EncodeToString(id.chain[:])
+	plain, hash := id.String()+"_", hex.EncodeToString(id.chain[:])
 	switch {
 	case id.isOf03:
-		return cursor
+		return plain + hash
 	case id.isLast:
-		return cursor + lastSuffix
+		return plain + hash + lastSuffix
 	}
-	return cursor + innerSuffix
+	return plain + innerPrefix + hash
 }
 
 // endsOutcome reports whether an id is known to leave nothing of its outcome to export.
@@ -42,7 +42,7 @@ func (id ID) endsOutcome() bool { return id.isLast || id.Leg == maxLegs }
 func ParseCursor(text string) (id ID, _ error) {
 	plain, hash, _ := strings.Cut(text, "_")
 	hash, isLast := strings.CutSuffix(hash, lastSuffix)
-	hash, isInner := strings.CutSuffix(hash, innerSuffix)
+	hash, isInner := strings.CutPrefix(hash, innerPrefix)
 	decoded, err := hex.DecodeString(hash)
 	if err != nil || isLast && isInner || len(decoded) != len(id.chain) || id.UnmarshalText([]byte(plain)) != nil {
 		return ID{}, fmt.Errorf("%q is not a cursor", text)

@@ -117,8 +117,11 @@ func (n *Ledger) modify(t *trade, in instruction.Instruction, sides instruction.
 	}
 	if before != (setting{t.ownPriority(), t.allowsParts()}) {
 		t.unit = n.bonds[t.transfer().ISIN].BondTerms
+		failing := t.failing
 		if outcome, moved := n.advanceOnRequest(t); outcome != step {
 			n.report(t, outcome, moved)
+		} else if step == instruction.AwaitingDate && rule.AModifiedTradeStillFails.HoldsIn(n.protocol) {
+			t.failing = failing
 		}
 	}
 	return instruction.Settled

@@ -3,6 +3,7 @@ package trades
 import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/rule"
 )
 
 // wishes are what each side has asked for, and may change. The From side's priority comes first.
@@ -58,6 +59,9 @@ func (x *Run) modify(p *state.Prepared, lot state.Lot) instruction.Outcome {
 	}
 	t.keepTo(lot)
 	outcome, progress := x.advanceOnRequest(t)
+	if outcome == old.step && outcome == instruction.AwaitingDate && rule.AModifiedTradeStillFails.HoldsIn(x.Protocol) {
+		t.shown = old.shown
+	}
 	x.reportIfNew(old, t, outcome, progress)
 	return instruction.Settled
 }

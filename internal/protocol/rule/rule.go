@@ -74,6 +74,10 @@ const LinksCoverInnerLegs Rule = 5
 // CutOffsPrecedeTheDayChange refuses a cut-off that is not within its date in the genesis file's zone too. Before, only another zone's was.
 const CutOffsPrecedeTheDayChange Rule = 5
 
+// AModifiedTradeStillFails keeps the step that a cut-off gave a trade in listings and books. Before, a MODIFY made it "awaiting date"
+// with no outcome, so that a statement's reason depended on which day's books it started from.
+const AModifiedTradeStillFails Rule = 5
+
 // FreezeCoversPledges keeps a taker from what a frozen account has pledged.
 const FreezeCoversPledges Rule = 5
 
