@@ -22,10 +22,10 @@ One member has 2 million positions in 100,000 accounts, and a million open trade
 | `positions --account` | failed after 60 s | 0.5 s, 51 MB |
 | `take-over-list`, one account | failed after 60 s | 0.7 s, 51 MB |
 | `positions` | failed after 60 s | 43 s, 317 MB |
-| `take-over-list`, all | not run | TOL |
+| `take-over-list`, all | not run | 46 s, 650 MB |
 | `statement` | 52 s, 7,210 MB | 14 s, 684 MB |
-| `statement`, from a day's books | not run | BOOKS |
-| `holders`, for a supervisor | 47 s, 820 MB | HOLD |
+| `statement`, from a day's books | not run | 36 s, 902 MB |
+| `holders`, for a supervisor | 47 s, 820 MB | 48 s, 706 MB |
 | `forecast` | 11 s, 124 MB | 9 s, 138 MB |
 | `forecast --account` | not run | 1.2 s, 52 MB |
 
