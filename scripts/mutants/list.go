@@ -139,7 +139,7 @@ var mutants = []mutant{
 	{"a request overtakes the instruction that it is about", gateway + "/sending.go",
 		`earlier.add(about, mayBePassed)`, `_ = mayBePassed`, []string{gateway}},
 	{"a release of a part releases all", iso20022 + "/contradictions.go",
-		`!valid || units != in.Quantity`, `!valid || units > in.Quantity`, []string{gateway}},
+		`valid && units == in.Quantity`, `valid && units <= in.Quantity`, []string{gateway}},
 	{"validators run before the time of the genesis", "internal/node/founding/home.go",
 		`time.Now().Before(start)`, `time.Now().Before(start) && genesisPath == ""`, []string{"cmd/tidewater"}},
 	{"a receipt replaces the log that output goes to", "internal/storage/durable/durable_unix.go",
