@@ -1161,7 +1161,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1593](bugs/bug-1593-a-rejection-that-names-two-orders.md) | a rejection that named two orders returned the bonds | mended |
 | [1594](bugs/bug-1594-a-live-backup-sent-orders-again.md) | folders from a live backup sent orders again | **open** |
 | [1595](bugs/bug-1595-a-restart-approves-a-dropped-relay-again.md) | a restart from a backup approves a dropped relay again | mended |
-| [1596](bugs/bug-1596-a-hold-waits-behind-rationed-payments.md) | a rationed member's hold came too late, and its deliveries miss the cut-off | **open** |
+| [1596](bugs/bug-1596-a-hold-waits-behind-rationed-payments.md) | a rationed member's hold came too late, and its deliveries missed the cut-off | **open** |
 | [1597](bugs/bug-1597-a-new-suspension-passed-for-a-repeat.md) | a new suspension passed for a repeat | mended |
 | [1598](bugs/bug-1598-the-advice-for-a-repeated-cancel-was-refused.md) | the advice for a repeated `cancel` was refused | mended |
 | [1599](bugs/bug-1599-void-lines-of-a-second-key.md) | a second key's `VOID` line passes a joint trade | mended |

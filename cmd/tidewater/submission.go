@@ -207,10 +207,10 @@ func (s *submission) reserve(command *cobra.Command, in *instruction.Instruction
 		if err := c.Reserve(ctx, signer, in); err != nil || in.Kind != instruction.Release || !s.sendLater {
 			return err
 		}
-		// Its signature has no time, so only this shows that it is later than a link's failure.
+		// Its signature has no time, so only this shows that it is later than a hold.
 		use, err := c.LookUp(ctx, signer, in.Ref)
 		if in.Checked = max(in.Checked, use.Checked); err != nil {
-			command.PrintErrf("warning: this release may not lift the hold of a link that has failed (%s).\n", printable(err.Error()))
+			command.PrintErrf("warning: this release may not lift a hold that came after its trade (%s).\n", printable(err.Error()))
 		}
 		return nil
 	})

@@ -190,7 +190,7 @@ func (n *Ledger) tradeOf(in instruction.Instruction, own links) (t, other *trade
 	t.day = n.file.Calendar().DateAt(max(t.due, n.now))
 	if other != nil {
 		t.progress.Held, t.inSpareRoom, t.marks = t.progress.Held|other.progress.Held, other.inSpareRoom, other.marks
-		t.releasedWithinLimits, t.heldAt = other.releasedWithinLimits, other.heldAt
+		t.releasedWithinLimits, t.heldAt, t.heldIn = other.releasedWithinLimits, other.heldAt, other.heldIn
 		t.with, t.after = slices.Concat(t.with, other.with), slices.Concat(t.after, other.after)
 	}
 	return t, other

@@ -57,19 +57,20 @@ func (n *Ledger) request(in instruction.Instruction) instruction.Outcome {
 		signedAt = n.now
 	}
 	hasSeen := in.SignedAt() == instruction.SentLater && n.believed(in.Checked) >= t.unlinkedIn
-	isOvertaken, heldAt := t.unlinkedAt != 0 && in.SignedAt() <= t.unlinkedAt && !hasSeen, t.heldAt
+	isOvertaken, heldAt, heldIn := t.unlinkedAt != 0 && in.SignedAt() <= t.unlinkedAt && !hasSeen, t.heldAt, t.heldIn
 	for i, side := range []instruction.Sides{instruction.FromSide, instruction.ToSide} {
 		if sides&side != 0 && in.Kind == instruction.Release {
-			isOvertaken, heldAt[i] = isOvertaken || in.SignedAt() > instruction.SentLater && signedAt < heldAt[i], 0
+			isOvertaken = isOvertaken || in.SignedAt() > instruction.SentLater && signedAt < heldAt[i] || in.SignedAt() == instruction.SentLater && n.believed(in.Checked) < heldIn[i]
+			heldAt[i], heldIn[i] = 0, 0
 		} else if sides&side != 0 && rule.NoReleaseLiftsALaterHold.HoldsIn(n.protocol) {
-			heldAt[i] = max(heldAt[i], signedAt)
+			heldAt[i], heldIn[i] = max(heldAt[i], signedAt), n.refs.height
 		}
 	}
 	if in.Kind == instruction.Release && isOvertaken {
 		t.marks = marks
 		return instruction.Cancelled
 	}
-	t.heldAt = heldAt
+	t.heldAt, t.heldIn = heldAt, heldIn
 	held := t.progress.Held &^ sides
 	if in.Kind == instruction.Hold {
 		held |= sides
@@ -236,7 +237,7 @@ func (n *Ledger) catchUp(t *trade) bool {
 		for member, at := range n.revokedAt {
 			for i, side := range []instruction.Sides{instruction.FromSide, instruction.ToSide} {
 				if t.revoked&t.sidesOf(member)&side != 0 {
-					t.heldAt[i] = max(t.heldAt[i], at)
+					t.heldAt[i], t.heldIn[i] = max(t.heldAt[i], at), n.refs.height
 				}
 			}
 		}

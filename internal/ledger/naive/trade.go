@@ -17,6 +17,7 @@ type trade struct {
 	unlinkedIn uint64
 	// heldAt is the time of the last HOLD or revocation of each side, while that side is held.
 	heldAt [2]int64
+	heldIn [2]uint64
 	// sides has the deliverer's first.
 	sides []instruction.Instruction
 	// request is a CANCEL that waits for the other side's.

@@ -25,6 +25,8 @@ type extras struct {
 	unlinkedIn uint64
 	// heldAt is, for the From and the To side, the time of the last Hold or revocation that holds it, or zero.
 	heldAt [2]int64
+	// heldIn is the height of the block that has told of that.
+	heldIn [2]uint64
 	// claims are the latest market claims that it has raised. Some may have ended. See exemptFromUnreached too.
 	claims []instruction.RefKey
 	// claimed is how much of its quantity, at par, all its claims have come to. It stops at one more than there is.
@@ -63,7 +65,9 @@ func (t *trade) joinExtras(other *extras) {
 	own := t.ownExtras()
 	own.marks, own.noClaims = own.marks+other.marks, own.noClaims && other.noClaims
 	own.releasedWithinLimits |= other.releasedWithinLimits
-	own.heldAt = [2]int64{max(own.heldAt[0], other.heldAt[0]), max(own.heldAt[1], other.heldAt[1])}
+	for i := range own.heldAt {
+		own.heldAt[i], own.heldIn[i] = max(own.heldAt[i], other.heldAt[i]), max(own.heldIn[i], other.heldIn[i])
+	}
 	if own.lock != nil {
 		t.buyer = own.lock.vault
 	}
@@ -124,7 +128,7 @@ func encodeExtras(e codec.Encoder, t *trade) {
 		e.Numbers(uint64(x.unlinkedAt), x.unlinkedIn)
 	}
 	if x.heldAt != [2]int64{} {
-		e.Numbers(uint64(x.heldAt[0]), uint64(x.heldAt[1]))
+		e.Numbers(uint64(x.heldAt[0]), uint64(x.heldAt[1]), x.heldIn[0], x.heldIn[1])
 	}
 	if x.releasedWithinLimits != 0 {
 		e.Numbers(uint64(x.releasedWithinLimits))
@@ -196,7 +200,8 @@ func decodeExtras(d *codec.Decoder, t *trade, last *instruction.Instruction) {
 		own.unlinkedAt, own.unlinkedIn = int64(d.Number()), d.Number()
 	}
 	if wasHeld {
-		t.ownExtras().heldAt = [2]int64{int64(d.Number()), int64(d.Number())}
+		own := t.ownExtras()
+		own.heldAt, own.heldIn = [2]int64{int64(d.Number()), int64(d.Number())}, [2]uint64{d.Number(), d.Number()}
 	}
 	if wasReleased {
 		t.ownExtras().releasedWithinLimits = instruction.Sides(d.Number())

@@ -61,7 +61,7 @@ func (x *Run) setHeld(p *state.Prepared) instruction.Outcome {
 	if wasInherited := t.disinherit(sides); t.held != old.held {
 		outcome, progress := x.advanceOnRequest(t)
 		x.report(old, t, outcome, progress)
-	} else if marked != old.extra().marks || wasInherited || t.extra().heldAt != old.extra().heldAt {
+	} else if marked != old.extra().marks || wasInherited || t.extra().heldAt != old.extra().heldAt || t.extra().heldIn != old.extra().heldIn {
 		x.replace(old, t)
 	}
 	if hasLimits { // No limit has counted what the claims' payer owes.
@@ -157,9 +157,7 @@ func (x *Run) disown(old *trade, revoked instruction.Sides) {
 	t := x.withoutRequestOf(old, revoked)
 	t.leaveQueue()
 	t.disinherit(revoked)
-	for _, member := range t.members {
-		x.noteHeld(t, revoked&t.sidesOf(member), x.register.shareOf(member).revokedAt)
-	}
+	x.noteRevoked(t, revoked)
 	t.held, t.step = t.held|revoked, instruction.OnHold
 	x.report(old, t, instruction.OnHold, t.progress())
 }

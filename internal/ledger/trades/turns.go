@@ -335,6 +335,7 @@ func (x *Run) carryOut(p *state.Prepared, waiting *trade) instruction.Outcome {
 		return instruction.Lapsed
 	}
 	t.held = revoked
+	x.noteRevoked(&t, revoked)
 	return x.enter(p, &t, noted.lot, waiting)
 }
 

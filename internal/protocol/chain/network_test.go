@@ -121,10 +121,16 @@ func TestWaves(t *testing.T) {
 }
 
 func TestTicketsAreWonInProportionToStake(t *testing.T) {
+	drawTickets(t, genesis.Version(rule.EveryWaveHasTickets)-1, 3, 0.40)
+	// Now 3 counts as 8. The largest would win 2.4 of those, but a relay has only one ticket.
+	drawTickets(t, genesis.Version(rule.EveryWaveHasTickets), 8-2.4+1, 0.43)
+}
+
+func drawTickets(t *testing.T, version genesis.Version, wantedMean, mostShare float64) {
 	const heights = 2000
 	network := chaintest.New(t, append([]uint64{60}, slices.Repeat([]uint64{2}, 70)...), func(file *genesis.File) {
 		file.Parameters.RelayStakePercent, file.Parameters.ParallelIterations = 100, 3
-		file.Version = genesis.Version(rule.EveryWaveHasTickets) - 1 // Later, 3 counts as 8.
+		file.Version = version
 	})
 	random := rand.New(rand.NewPCG(1, 2))
 	winners, largestFirst, decided := 0, 0, 0
@@ -150,7 +156,7 @@ func TestTicketsAreWonInProportionToStake(t *testing.T) {
 			largestFirst += int(1 - min(first, 1))
 		}
 	}
-	if mean, share := float64(winners)/heights, float64(largestFirst)/float64(decided); mean < 2.85 || mean > 3.15 || share < 0.27 || share > 0.40 {
+	if mean, share := float64(winners)/heights, float64(largestFirst)/float64(decided); mean < wantedMean-0.15 || mean > wantedMean+0.15 || share < 0.27 || share > mostShare {
 		t.Errorf("%.2f winners a height, and 30%% of stake is first in %.0f%% of them", mean, 100*share)
 	}
 }
