@@ -120,7 +120,7 @@ func (c *Client) departAfter(wait time.Duration, g *gathering) { c.after(wait, f
 func (c *Client) depart(g *gathering) {
 	c.mutex.Lock()
 	isBehindBacklog := c.now().Sub(g.beganAt) < c.heldUp[g.sender] && !g.ahead && !g.isOvertaken && !g.isGivenUp(c.now())
-	isStalled := c.now().Sub(g.beganAt) < c.cadence.stall(c.now()) && c.senders[g.sender] > 0
+	isStalled := c.now().Sub(g.beganAt) < c.cadence.stall(c.now()) && c.senders[g.sender] > 0 && !g.ahead
 	if c.gatherings[g.platform] == g && (isBehindBacklog || isStalled || c.awaitsItsTurn(g, c.now())) {
 		if isBehindBacklog {
 			c.sendAhead(g.sender)

@@ -150,3 +150,20 @@ func TestRelaysTakeNoMoreThanTheirMemoryHolds(t *testing.T) {
 		t.Errorf("they hold a load of %d with no spare memory, %d with enough for %d, and %d with plenty", none, tight, load, roomy)
 	}
 }
+
+// A batch counts before it is checked, since an overload's unchecked batches are on their way too.
+func TestAForgedBatchTakesAMembersRoomOnlyUntilItIsChecked(t *testing.T) {
+	w := newStalledWorld(t, 4)
+	n, liar := w.relays[0], w.relays[3]
+	n.busyUntil = w.now.Add(second)
+	payload, digest := w.batchOf(liar, w.enclose(w.makeUpMany(1, 100)...), w.makeUp(1, forged))
+	liar.sendTo(payload, n)
+	w.until(second, "it arrives", func() bool { return n.pool.Arrived(digest) != nil })
+	before := n.pool.trafficOf(1).own
+	if w.run(2 * second); before != 101 || n.pool.trafficOf(1).own != 0 {
+		t.Errorf("it counts for %d, and then for %d", before, n.pool.trafficOf(1).own)
+	}
+	if _, isBarred := n.pool.faults.barredUntil[liar.index]; !isBarred {
+		t.Error("its relay may send another")
+	}
+}
