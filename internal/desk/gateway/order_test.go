@@ -16,6 +16,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
 	"github.com/tidewater-clearing/tidewater/internal/testkit"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
@@ -419,6 +420,26 @@ func TestAHoldThatComesAfterALongListingPassesNothingAboutItsTrade(t *testing.T)
 			t.Errorf("the hold has passed the release %s", release)
 		}
 		o.gateway.Close()
+	}
+}
+
+func TestAHoldThatFollowsARequestAboutItsTradeDoesNotWaitUntilALongListingIsClaimed(t *testing.T) {
+	testkit.Slow(t)
+	if openbug.Fails(t, 694, "is among the last") {
+		return
+	}
+	o := newOffice(t, sharedDisk{}, t.TempDir())
+	defer func() { o.gateway.Close() }()
+	o.sendAndSettle("a", o.sale("S"))
+	for i := range 2 * claimSize {
+		must.Do(os.WriteFile(fmt.Sprintf("%s/inbox/b%d.xml", o.root, i), nil, 0o600))
+	}
+	o.send("c", o.release("S"))
+	o.send("z", o.request(hold, "S"))
+	must.Do(o.gateway.claim())
+	must.Do(o.gateway.claim())
+	if _, err := os.Stat(o.root + "/inbox/z.xml"); err == nil {
+		t.Error("the hold is among the last to be claimed")
 	}
 }
 
