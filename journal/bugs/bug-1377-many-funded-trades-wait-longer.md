@@ -23,6 +23,8 @@
 - After the first block, an overtaking trade's credit would go behind later instructions on the agenda, so the night's run would miss it. Kept off the agenda, it would change which of the other trades are judged funded.
 - It would not meet the promise. Equal shares of 1,489 take six blocks for 8,000 trades, and the promise allows two. Serving small members first would pass the test, but hostile members can be small too.
 
+We also tried a wider look, of 131,072 trades in place of 16,384. The test then passes, since a share among eleven is 11,915. In one run of `BenchmarkHostile/ten-at-midnight/easy` the longest block of transfers took 1.06 s in place of 0.93, and the funded probes were 1.3 s late in place of 1.0. We did not keep it. It only moves the limit, and it would put up to 115,000 more settlements into the first block of every honest night, also after a stall, when transfers are meant to go first.
+
 A cure must judge a trade only as its round comes, against the positions as they stood at the due time. That needs those positions in the checkpoint.
 
 The second row is the price of netting all due trades at once: see [hostile-nights.md](../hostile-nights.md) and [bug 287](bug-287-netting-waits-for-a-hostile-night.md).

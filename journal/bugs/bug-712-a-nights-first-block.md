@@ -10,4 +10,6 @@
 
 Such a block now leaves the clock alone, and its transfers share their extras. To refuse them beyond some number in a block would save a quarter more, but would let a flood have honest transfers refused.
 
+A later profile, at 1.90 s on a busy EPYC, has 0.31 s in judging the contests and 0.82 s in entering the transfers, of which the register takes 0.34 and the queues 0.25. Nothing under those has over 0.2 s, so only a form that keeps a block's waiting transfers together, outside the register, would halve it. That is not built. Counting their sources, for [bug 1596](bug-1596-a-hold-waits-behind-rationed-payments.md), adds 0.06 s.
+
 **Test.** `TestANightsFirstTransferDoesNotAddUpTheNight` holds the mended part. Only the benchmark shows the rest, since tests never measure time.

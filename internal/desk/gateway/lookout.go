@@ -27,8 +27,15 @@ type lookout struct {
 	later  []string
 }
 
-// goOn searches those of a newer listing that it has not been given yet.
-func (l *lookout) goOn(f folders, listed, newer []string, start func(func())) {
+// goOn searches the messages that it has not been given yet. Each listing slows the claiming, so it first sees whether there are any.
+func (l *lookout) goOn(f folders, listed []string, start func(func())) error {
+	newer, err := f.listMessages()
+	if err != nil || len(newer) <= len(listed)+len(l.later) {
+		return err
+	}
+	if newer, err = f.arrived(start); err != nil {
+		return err
+	}
 	known := make(map[string]bool, len(listed)+len(l.later))
 	for _, name := range slices.Concat(listed, l.later) {
 		known[name] = true
@@ -36,6 +43,7 @@ func (l *lookout) goOn(f folders, listed, newer []string, start func(func())) {
 	fresh := slices.DeleteFunc(newer, func(name string) bool { return known[name] })
 	l.isIdle, l.later = false, append(l.later, fresh...)
 	start(func() { l.search(f, fresh, start) })
+	return nil
 }
 
 func (l *lookout) search(f folders, names []string, start func(func())) {

@@ -213,12 +213,11 @@ func (g *Gateway) claim() (err error) {
 			l, rest := g.lookout, g.listed[claimSize:]
 			g.start(func() { l.search(g.folders, rest, g.start) })
 		}
-	} else if g.lookout.isIdle && len(g.listed) > claimSize && g.sinceListing > len(g.listed)/(8*claimSize) {
-		newer, err := g.folders.arrived(g.start)
-		if g.sinceListing = 0; err != nil {
+	} else if g.lookout.isIdle && len(g.listed) > claimSize && g.sinceListing > (len(g.listed)+len(g.queue))/(4*claimSize) {
+		g.sinceListing = 0
+		if err := g.lookout.goOn(g.folders, g.listed, g.start); err != nil {
 			return err
 		}
-		g.lookout.goOn(g.folders, g.listed, newer, g.start)
 	}
 	last, count := g.Progress.Read, min(len(g.listed), claimSize)
 	if len(g.queue) > 0 {
