@@ -1,6 +1,6 @@
 # Bug 1475: large members and pledges couldn't be listed from afar
 
-**Open** in one part: `forecast --account` still has the node read the member's whole book.
+**Open.** One part is left: `forecast --account` still has the node read the member's whole book.
 
 **Found by** an independent model-run test of the limits, and a model-run review of the known issues.
 

@@ -66,16 +66,38 @@ func (m Movement) withTurnedSender() Movement {
 
 // begunRepayments keeps an export from a cursor of release 0.3 from giving half of a repayment's supply. That release gave
 // none, and they lie in several outcomes. So a repayment that began before the cursor has none at all, like those that ended before it.
-// It has the refs of those that began later, and is nil for any other cursor.
-type begunRepayments map[string]bool
+type begunRepayments struct {
+	// later has the refs of those that began after the cursor. It is nil for a cursor of any other release.
+	later map[string]bool
+	// isUnderWay says that an earlier one has been met, and its ending has not.
+	isUnderWay bool
+}
 
-// beganEarlier takes each outcome from the cursor's on, and reports whether it is part of a repayment that began before that.
-func (later begunRepayments) beganEarlier(r *receipt.Receipt, issuer uint64) bool {
-	in := &r.Instruction
-	if later == nil || in.Sender() != issuer || in.Kind != instruction.Repay && in.Kind != instruction.Principal {
-		return false
-	} else if in.Kind == instruction.Repay && !r.Outcome.Ended() {
-		later[in.Ref] = true
+// judge takes each page from the cursor on, and says which outcomes are of a repayment that began before that. It also says
+// how many at the page's start must have cursors of the old form, because more of such a repayment may follow them.
+func (b *begunRepayments) judge(page *receipt.FeedPage, issuer uint64) (beganEarlier []bool, unsure int) {
+	beganEarlier, beforeLater := make([]bool, len(page.Outcomes)), 0
+	for i, o := range page.Outcomes {
+		if o.Receipt == nil { // What is withheld may be a repayment's start.
+			b.later = nil
+		}
+		if b.later == nil {
+			return beganEarlier, unsure
+		}
+		if in := &o.Instruction; in.Sender() == issuer && (in.Kind == instruction.Repay || in.Kind == instruction.Principal) {
+			if in.Kind == instruction.Repay && !o.Outcome.Ended() {
+				b.later[in.Ref] = true
+			}
+			if beganEarlier[i] = !b.later[in.Ref]; beganEarlier[i] {
+				b.isUnderWay = in.Kind == instruction.Principal
+			}
+		}
+		if len(b.later) == 0 { // After a later one's start, an old cursor would lose the rest of that.
+			beforeLater = i + 1
+		}
+		if beganEarlier[i] || b.isUnderWay {
+			unsure = beforeLater
+		}
 	}
-	return !later[in.Ref]
+	return beganEarlier, unsure
 }

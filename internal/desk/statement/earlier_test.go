@@ -9,6 +9,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api/apitest"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
+	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
 func TestAStatementOfRelease03WithAClosingLegAndARepaymentStillVerifies(t *testing.T) {
@@ -85,5 +87,38 @@ func TestACursorOfRelease03GetsAllOfARepaymentsSupplyOrNone(t *testing.T) {
 		} else if moved := slices.DeleteFunc(slices.Clone(all[i+1:]), isSupply); got-supply != len(moved) {
 			t.Errorf("after %v it gets %d of %d movements", row.ID, got-supply, len(moved))
 		}
+	}
+}
+
+// oldCursorsIn says how many outcomes keep the old form: f is other business, s a repayment's start, p an own holding's and e its ending.
+func oldCursorsIn(letters string) int {
+	page, issuer := new(receipt.FeedPage), instruction.Account{Member: 1, ID: "0"}
+	for _, letter := range letters {
+		r := &receipt.Receipt{Instruction: instruction.Instruction{Ref: "R", From: issuer, To: issuer, By: 1}, Outcome: instruction.Settled}
+		r.Instruction.Kind = map[rune]instruction.Kind{'f': instruction.Fund, 's': instruction.Repay, 'p': instruction.Principal, 'e': instruction.Repay}[letter]
+		if letter == 's' {
+			r.Outcome = instruction.Paying
+		}
+		page.Outcomes = append(page.Outcomes, receipt.FeedOutcome{Receipt: r})
+	}
+	_, unsure := (&begunRepayments{later: map[string]bool{}}).judge(page, 1)
+	return unsure
+}
+
+func TestOtherBusinessWithinAnOldRepaymentKeepsTheOldCursor(t *testing.T) {
+	for letters, want := range map[string]int{"ffef": 3, "fpff": 4, "fpef": 3, "fspfe": 0} {
+		if got := oldCursorsIn(letters); got != want {
+			t.Errorf("of %s, %d keep the old form, and not %d", letters, got, want)
+		}
+	}
+}
+
+// The repayment's ending is on the next page, or has yet to come.
+func TestAPageOfOnlyOtherBusinessWithinAnOldRepaymentKeepsTheOldCursor(t *testing.T) {
+	if openbug.Fails(t, 1575, "forgets the repayment") {
+		return
+	}
+	if oldCursorsIn("ff") != 2 {
+		t.Error("its cursor forgets the repayment")
 	}
 }

@@ -80,7 +80,7 @@ func (e Export) Events(ctx context.Context, c *client.Client, signer instruction
 	var head *receipt.Block
 	var repayments begunRepayments
 	if after.isOf03 {
-		repayments = begunRepayments{}
+		repayments.later = map[string]bool{}
 	}
 	err := c.Feed(ctx, signer, request, func(page *receipt.FeedPage) error {
 		head = page.Head
@@ -107,19 +107,21 @@ func (e Export) Events(ctx context.Context, c *client.Client, signer instruction
 		default: // The caller must not hear of progress on a chain that may not have its cursor.
 			return nil
 		}
+		beganEarlier, unsure := repayments.judge(page, signer.Member)
 		for i, outcome := range page.Outcomes {
 			if outcome.Receipt == nil {
-				repayments = nil // It may be a repayment's start.
 				continue
 			} else if e.Show != nil {
 				outcome.Receipt = e.Show(outcome.Receipt)
 			}
 			moved, supplied := Describe(outcome, signer.Member, calendar)
-			isOf03 := repayments.beganEarlier(outcome.Receipt, signer.Member)
-			if isOf03 {
+			isOf03 := beganEarlier[i] || i < unsure
+			if beganEarlier[i] {
 				supplied = nil
-				for i := range moved {
-					moved[i].ID.isOf03 = true
+			}
+			for _, rows := range [][]Movement{moved, supplied} {
+				for row := range rows {
+					rows[row].ID.isOf03 = isOf03
 				}
 			}
 			if len(supplied) > 0 {
