@@ -18,4 +18,4 @@ S has the same disk, clock and messages in both, so it refuses in both. And a bl
 
 **Test.** `TestTransfersAreOnTimeAfterAStallThatTheSlowClocksHaveRunThrough` failed in all nine cases before. `TestASlowClockRatifiesAJumpOnlyOnceItHasCountedAsFar` and `TestAChainsTimeThatRanAheadLosesItsLeadThoughSomeClocksStayFast` hold its bounds. For a clock that starts during the stall, `TestTransfersAreOnTimeAfterALongStallThoughEveryQuorumNeedsASlowClock` is expected to fail.
 
-**Other draws.** Protocol version 4 gave new chains other ids, and so other proposers. Three of that test's nine cases then failed: those whose slow clocks restart 1.4 s into a block, as the stall begins. We didn't trace them. The test keeps its first draws, and `TestTheSameHoldsWithOtherProposers` has the new ones, and is expected to fail.
+**A jump in a later height.** With the proposers of protocol version 4, three of that test's nine cases failed. The first block after the stall made no jump there. Right clocks then opened each height at once, and slow ones an interval later. The slow validators' counts allowed every jump, but their ledger nodes refused it as censorship, for lacking batches that were cut after it was proposed. So a candidate that only the count allows now owes what waited when the height was entered. That excuses up to an interval's batches, at slow clocks alone, for 8 heights after a stall. `TestTheSameHoldsWithOtherProposers` failed without that.

@@ -115,10 +115,8 @@ func TestTransfersAreOnTimeAfterAStallThatTheSlowClocksHaveRunThrough(t *testing
 	runSlowClocksThroughStalls(t, genesis.Version3)
 }
 
+// In three of these the first block after the stall makes no jump, so a later one must, in a height that slow clocks open late.
 func TestTheSameHoldsWithOtherProposers(t *testing.T) {
-	if openbug.Fails(t, 272, "not within 10s: a transfer is confirmed") {
-		return
-	}
 	runSlowClocksThroughStalls(t, genesis.Version4)
 }
 

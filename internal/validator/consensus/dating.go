@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/link"
 	"github.com/tidewater-clearing/tidewater/internal/link/forest"
+	"github.com/tidewater-clearing/tidewater/internal/machine/timer"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 )
 
@@ -61,6 +62,15 @@ func (d *dating) runsAhead(block *chain.Block) bool {
 		latest = counted + uint64(d.network.Parameters.BlockInterval)
 	}
 	return block.Time > max(d.nextOnGrid(), latest)
+}
+
+// openingFor returns when the height opened for a candidate's proposer. A jump that only the count allows shows
+// that this validator's clock is slow. It has then waited an interval for a height that right clocks opened at once.
+func (d *dating) openingFor(candidate *chain.Block) time.Time {
+	if candidate.Time > max(d.nextOnGrid(), d.latestTolerated()) {
+		return timer.Earlier(d.height.enteredAt, d.height.pacemaker.opening)
+	}
+	return d.height.pacemaker.opening
 }
 
 func (d *dating) latestTolerated() uint64 {

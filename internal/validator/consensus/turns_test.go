@@ -141,10 +141,10 @@ func TestATicketIsExcusedOnlyByAWaveThatRanOutHere(t *testing.T) {
 	c := newTestCore(t, aRelay)
 	c.height.pacemaker.endWave(emergency)
 	ticket := &offer{Block: c.block(emergency + 50)}
-	if c.height.owedBefore(ticket).IsZero() {
+	if c.height.owedBefore(ticket, c.height.pacemaker.opening).IsZero() {
 		t.Error("others' requests excuse it")
 	}
-	if c.height.pacemaker.failed = true; !c.height.owedBefore(ticket).IsZero() {
+	if c.height.pacemaker.failed = true; !c.height.owedBefore(ticket, c.height.pacemaker.opening).IsZero() {
 		t.Error("a wave that failed doesn't excuse it")
 	}
 }
