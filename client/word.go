@@ -20,9 +20,9 @@ import (
 // journal/seconders.md has the measurements.
 const (
 	// seconders is how many a submission has for suspicionTime after a relay was caught, and while blocks take so long that a
-	// miss costs two. Slow blocks may come of a lack of cores, and a seconder does about 40% of one relay's work on a row. So for
-	// those alone there is one for each relaysPerSeconder, or for each busyRelaysPerSeconder if relays are slow to answer too.
-	seconders, relaysPerSeconder, busyRelaysPerSeconder = 3, 12, 48
+	// miss costs two. Slow blocks may come of a lack of cores, and a seconder does about 40% of one relay's work on a row. So if
+	// relays are slow to answer too, slow blocks alone bring one for each busyRelaysPerSeconder, and at least one.
+	seconders, busyRelaysPerSeconder = 3, 48
 	// mostSeconded is the number of copies at which seconding ends, however few of them count.
 	mostSeconded = poolSize / 2
 	// mostCaught leaves some batchers in the pool that have a clean record, however wrongly the client judges.
@@ -59,26 +59,41 @@ func (c *Client) isInBacklog(s *submission, now time.Time) bool {
 	return c.cadence.isDown(now) || !s.express && c.patience.isCongested(now)
 }
 
-// secondersFor returns how many relays should second a word that is given now. The desk's own node needs none. An observer
-// speaks before any batch is made, so a second one would have the submission batched again, and its own client does the seconding.
-func (c *Client) secondersFor(s *submission, speaker *link, now time.Time) int {
+// secondersWanted returns how many relays should now second a word.
+func (c *Client) secondersWanted(now time.Time) int {
 	switch {
-	case c.isInBacklog(s, now), speaker.node.Own, speaker.validator >= stake.MaxValidators:
-		return 0
 	case c.isWary(now):
 		return seconders
-	case c.cadence.missCostsTwo() && c.areRelaysBusy(now):
-		return min(seconders, len(c.candidates)/busyRelaysPerSeconder)
-	case c.cadence.missCostsTwo():
-		return min(seconders, max(len(c.candidates)/relaysPerSeconder, 1))
+	case !c.cadence.missCostsTwo():
+		return 0
+	case c.areRelaysBusy(now):
+		return min(seconders, max(len(c.candidates)/busyRelaysPerSeconder, 1))
 	}
-	return 0
+	return seconders
 }
 
-// haveSeconded sends each submission whose turn has come to its next seconder.
+// isMereWord reports whether a copy has been called replicated by a relay that needs seconding. The desk's own node needs none. An
+// observer speaks before any batch is made, so a second one would have the submission batched again, and its own client does the seconding.
+func (held relayCopy) isMereWord() bool {
+	return held.replicated && !held.link.node.Own && held.link.validator < stake.MaxValidators
+}
+
+// haveSeconded sends each submission whose turn has come to its next seconder. A catch or a slow block also counts for the
+// words that were given before it, since the next block may be about to miss those.
 func (c *Client) haveSeconded(now time.Time) {
+	if len(c.queue) == 0 {
+		return
+	}
+	wanted := c.secondersWanted(now)
 	for _, s := range c.queue {
-		if s.lacksSeconder() && !c.isInBacklog(s, now) && c.hasHadItsSay(s.copies[len(s.copies)-1], now) && !c.awaitsTail(s) {
+		if c.isInBacklog(s, now) {
+			continue
+		}
+		if s.seconders < wanted && slices.ContainsFunc(s.copies, relayCopy.isMereWord) {
+			s.seconders = wanted
+		}
+		// What was sent after the newest block was made is in none that its tail has yet to read.
+		if s.lacksSeconder() && c.hasHadItsSay(s.copies[len(s.copies)-1], now) && (s.sentAt.After(c.cadence.madeAt) || !c.awaitsTail(s)) {
 			sentAt := s.sentAt
 			c.sendCopy(s, now)
 			s.sentAt = sentAt // Or liars could put the next block's verdict off, by speaking in turn.

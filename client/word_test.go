@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
-	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 // Among hundreds of relays a block takes nearly its interval. So the next has opened before the client has seen through the lie.
@@ -30,9 +29,6 @@ func TestALiarCostsOneBlockThoughBlocksTakeNearlyTheirInterval(t *testing.T) {
 }
 
 func TestALiarCostsOneBlockThoughRelaysAreSlowToAnswer(t *testing.T) {
-	if openbug.Fails(t, 1518, "one liar costs it") {
-		return
-	}
 	waitBehind := func(liars int) (wait time.Duration) {
 		synctest.Test(t, func(t *testing.T) {
 			m := newModel(t, 4)
@@ -148,4 +144,32 @@ func TestAnObserversWordIsNotSeconded(t *testing.T) {
 			t.Errorf("%.2f copies each", m.copiesEach())
 		}
 	})
+}
+
+func TestAWordIsSecondedOnceBlocksTurnSlowOrALiarIsCaught(t *testing.T) {
+	for name, turn := range map[string]func(*Client, *submission, time.Time){
+		"a slow block": func(c *Client, _ *submission, _ time.Time) { c.cadence.decisions[0] = time.Hour },
+		"a catch":      func(c *Client, _ *submission, now time.Time) { c.links[poolSize-1].node.record.caughtAt = now },
+		"a catch while an older block is read": func(c *Client, s *submission, now time.Time) {
+			c.links[poolSize-1].node.record.caughtAt, c.cadence.madeAt, c.final = now, now.Add(-time.Second), 2
+			s.tail = &tail{works: true, behindSince: now}
+		},
+	} {
+		c, now := offlineClient(), time.Now()
+		c.crowdOfLinks(poolSize)
+		s := c.enqueue(t)
+		c.reviewSubmissions(now)
+		c.onReplicated(s.copies[0].link, s.number)
+		if c.haveSeconded(now.Add(time.Second)); len(s.copies) != 1 {
+			t.Errorf("on a calm day it has %d copies", len(s.copies))
+		}
+		turn(c, s, now)
+		for range poolSize {
+			c.haveSeconded(time.Now().Add(time.Second))
+			c.onReplicated(s.copies[len(s.copies)-1].link, s.number)
+		}
+		if len(s.copies) != 1+seconders {
+			t.Errorf("after %s it has %d copies", name, len(s.copies))
+		}
+	}
 }
