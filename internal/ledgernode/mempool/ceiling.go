@@ -126,7 +126,7 @@ func (p *Pool) isAtCeiling(payer uint64) bool {
 // expressCeiling is what a member may have in all express lanes together. They go first, so even with no ceiling it is only
 // half of what a block takes in a backlog.
 func (p *Pool) expressCeiling(payer uint64) int {
-	most := p.intakeWindow() / 4
+	most := min(p.intakeWindow()/4, p.memberWindow()/2)
 	if p.ceiling.heavy[payer] {
 		most = min(most, p.ceiling.level)
 	}

@@ -11,8 +11,11 @@ const (
 	windowTime = 5 * time.Second
 	// speedHalfLife is how much of some work it takes for a measurement of its speed to count half.
 	speedHalfLife = 500 * time.Millisecond
-	// maxMeasured is the longest that one job is believed to have taken. The process may have been paused.
-	maxMeasured = 2 * time.Second
+	// The process may have been paused during a job. So one is believed to have taken maxMeasured at most, or mostSurprise
+	// times what was expected if that is longer.
+	maxMeasured, mostSurprise = 2 * time.Second, 4
+	// untimedLoad is about 50,000 payments, which a tenth of a core executes in 2 s.
+	untimedLoad = 8 * MaxSize
 )
 
 // A speedometer measures how long one kind of work takes for each byte of load. It goes by the clock, and so counts
@@ -24,12 +27,12 @@ type speedometer struct {
 
 // newSpeedometer starts from a guess of the load in a second, which the first measurements outweigh.
 func newSpeedometer(guess int) speedometer {
-	const seconds = 0.05
+	seconds := min(0.05, 2*MaxSize/float64(guess))
 	return speedometer{load: float64(guess) * seconds, seconds: seconds}
 }
 
 func (s *speedometer) add(load int, took time.Duration) {
-	seconds := min(took, maxMeasured).Seconds()
+	seconds := min(took, max(maxMeasured, mostSurprise*s.timeFor(load))).Seconds()
 	fade := math.Exp2(-seconds / speedHalfLife.Seconds())
 	s.load, s.seconds = s.load*fade+float64(load), s.seconds*fade+seconds
 }
@@ -104,4 +107,18 @@ func (p *Pool) memoryWindow() int {
 func (p *Pool) intakeWindow() int {
 	unexplained := p.overdue() - p.checker.speed.timeFor(p.lanes.load) // A candidate may be waiting for just those checks.
 	return min(p.stretchedWindow(p.overhead.latest(unexplained)), p.memoryWindow())
+}
+
+// memberWindow is the most that a member may have in the bulk lanes, for each unit of its weight: what one block takes. A stall
+// stretches the window for the backlogs of all, and one member's would otherwise fill the first blocks after it.
+//
+// A flood otherwise grows by steps, and each is timed. But a process with a quota of processor time does short jobs at full
+// speed, and a relay that has had only small blocks has timed none. So while a block is overdue, the relay trusts its speed only
+// for twice the load that it has lately timed.
+func (p *Pool) memberWindow() int {
+	most := p.stretchedWindow(p.overhead.lasting()) / 2
+	if p.overdue() > 0 {
+		return min(most, max(2*int(p.executing.load), untimedLoad))
+	}
+	return most
 }

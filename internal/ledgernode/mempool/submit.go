@@ -191,6 +191,7 @@ func (p *Pool) fitsBulk(payer uint64, isOverPar bool) bool {
 		return waiting+queues*queued.byPayer[payer] < p.shares.weight(payer)*(size-used-queues*p.submissions.queuedForBulk)
 	}
 	return fits(p.lanes.byPayer[payer], window, p.lanes.load, p.queues()) &&
+		p.lanes.byPayer[payer]+p.queues()*queued.byPayer[payer] < p.shares.weight(payer)*p.memberWindow() &&
 		fits(p.batched.byPayer[payer], p.limits.bulk, lane.load, 1) &&
 		fits(0, min(max(firstBulk, 3*p.lastBulk, 2*window/sharers), (p.limits.slots-lane.count)*MaxSize), 0, 1)
 }
