@@ -97,18 +97,22 @@ func TestAFileGetsThroughANarrowUplink(t *testing.T) {
 }
 
 func TestConnectionsThatOnlyBringNewsAreMadeAfreshThoughOneRelayHeedsTheClient(t *testing.T) {
-	loseWhatIsSentToAllButOne(t, 1)
+	loseWhatIsSentToAllButOne(t, 1, false)
 }
 
 func TestConnectionsThatOnlyBringNewsTwiceInAMinuteAreMadeAfreshAsSoon(t *testing.T) {
 	if openbug.Fails(t, 677, "credible nodes answer") {
 		return
 	}
-	loseWhatIsSentToAllButOne(t, 2)
+	loseWhatIsSentToAllButOne(t, 2, false)
+}
+
+func TestAMembersConnectionsAreMadeAfreshHoweverOftenTheyOnlyBringNews(t *testing.T) {
+	loseWhatIsSentToAllButOne(t, 3, true)
 }
 
 // loseWhatIsSentToAllButOne breaks the connections that exist, so many times over.
-func loseWhatIsSentToAllButOne(t *testing.T, times int) {
+func loseWhatIsSentToAllButOne(t *testing.T, times int, hasSettled bool) {
 	bubble.Run(t, func(t *testing.T) {
 		chain := startChain(t, 4)
 		chain.Run(time.Second)
@@ -117,8 +121,14 @@ func loseWhatIsSentToAllButOne(t *testing.T, times int) {
 			before := breaks.Load()
 			return func(int) bool { return address == chain.Nodes[0].Address || breaks.Load() == before }
 		})})
+		if hasSettled {
+			must.Get(c.Transfer(t.Context(), chain.Transfer("T-0", 1)))
+		}
 		for range times {
 			eventually(t, "all four work", func() bool { return len(c.workingRelays()) == 4 })
+			if hasSettled {
+				time.Sleep(2 * pingInterval) // Each connection shows the member's signature meanwhile.
+			}
 			breaks.Add(1)
 			ctx, cancel := context.WithTimeout(t.Context(), greetingTimeout/2)
 			eventually(t, "credible nodes answer", func() bool { _, err := c.Status(ctx, payer, "T-1"); return err == nil })

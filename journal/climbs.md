@@ -125,3 +125,17 @@ The first five columns include their processes' own time in the kernel.
 ## The rig
 
 A spare machine gathered each run's records and made its report, while the next was played. Three loans took about 450 core-hours in all.
+
+## The grey day's slowest rows
+
+Is the new build slower on the grey day? We played its first 62 s in the simulator, with 400 validators, 150 relays and 60 computers, at `--scale 0.04 --row-weight 25 --slowness 1.3`. These are p99s in seconds, for seeds 1 to 3.
+
+| `d6e4ef6e` | `4a545a05` | Just after that, with the old build's draws of proposers (version 4) |
+|---|---|---|
+| 3.7, 3.5, 3.5 | 4.9, 4.7, 4.9 | 6.0, 3.4, 3.5 |
+
+In every run over 4 s, the slowest rows had missed the same kind of block. Its first proposer was away, and a ticket won whose candidate had been made 0.5 to 0.8 s *before* the height opened. We take that for one of the relays whose clocks are 1.5 s fast. It is backed the moment that emergency mode opens, before any rival is made, and lacks the last 1.2 s of rows, which wait 2 s more. One such block in thirty decides the p99. At full size the same mark shows, as a block whose median row is 1.8 s old and not 1.2. Older builds' runs have it too (`grey-day-8` and `-9`).
+
+So the figure goes much by the draws. Six runs can't rule out that the new build has more such blocks, and the rule that backs them has not changed. Stand-ins and the stretched window are unlikely causes: no pair was slow before those blocks. `grey-day-11` also had a machine that lost 32% of its time to its host, and was last in 60 blocks of 86.
+
+Not tried: to back a ticket that came before the opening only once the others have had their turns.

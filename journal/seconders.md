@@ -51,7 +51,7 @@ With 20 relays on full cores, a seconder's few percent decide whether a block is
 | One | 6.8 to 8.6 | 9.9 to 10.9 | 10.8 to 14.5 | 10.2 to 11.9 |
 | **One, unless relays are slow to answer** | 6.5 to 8.3 | 9.9 to 10.5 | 10.8 to 14.1 | 10.6 to 13.4 |
 
-We kept the last, since an overload must not feed itself. From 144 relays on there are three seconders even then.
+We first kept the last, since an overload must not feed itself. From 144 relays on there are three seconders even then.
 
 ## What we had wrong
 
@@ -64,7 +64,7 @@ We kept the last, since an overload must not feed itself. From 144 relays on the
 
 The TypeScript client takes nobody's word: it adds a node every 0.64 s until it has a receipt. An observer forwards through the Go client, and so has its relays seconded. Its own word is not, since a second observer would have the rows batched again.
 
-## Why rows are still late
+## Why rows were still late
 
 The runs above were too few. An independent model-run test of the first case, with a fifth censoring and round trips of 600 ms, had late rows in four runs of four. We ran it again with every desk traced. The host had a load of 150 to 240, so no row of this table is a fair comparison with another.
 
@@ -85,11 +85,32 @@ Most late rows of the three bad runs were sent just as blocks slowed to 4 to 6 s
 
 Rows that share a ref are often the worst. The bench sends those `Via` a fixed relay, so they probably go on meeting liars that the desk has doubted but not caught. We saw no late row that had been signed again after an objection.
 
-Trial 2 is where to go on. It drops the limit that keeps an overload from feeding itself, so it must first be measured on full cores.
+## Seconding what is on its way
+
+Trial 2 drops the limit that keeps an overload from feeding itself, so we took it apart, and played each part on full cores. That is 20 simulated relays on four cores, with six seeds. Each cell has the late rows of all six, and the range of their worst waits in seconds.
+
+| | No fault | A quarter more load | Six censors | A one-way cut |
+|---|---|---|---|---|
+| Before | 0; 8.1 to 8.3 | 30; 9.6 to 10.6 | 349; 11.5 to 13.0 | 110; 9.3 to 12.5 |
+| A catch or a slow block counts for earlier words too, and a seconder waits only for a block that may have the row | | 58; 9.6 to 10.8 | 78; 8.7 to 12.0 | 100; 9.0 to 13.5 |
+| **That, and three seconders for slow blocks, or one if relays are slow to answer** | 0; 8.4 to 8.9 | 96; 9.8 to 10.5 | 35; 8.7 to 11.4 | 103; 8.9 to 13.2 |
+| With two if relays are slow to answer | 0; 8.5 to 8.8 | 255; 10.0 to 12.1 | 44; 8.6 to 11.4 | 136; 8.9 to 11.5 |
+| With three, as in trial 2 | 0; 8.5 to 8.8 | 496; 10.2 to 12.5 | 35; 8.8 to 11.4 | 54; 9.1 to 11.2 |
+
+So most of the gain is from the first part, which costs next to nothing, and trial 2 does feed an overload. We kept the bold row. It costs about 0.3 s on full cores with no fault, and more late rows just past the limit. With 36 validators, round trips of 600 ms and 30% censoring, the worst of six seeds fell from 10.0 to 8.2 s.
+
+**With 30% censoring, at round trips of up to 160 ms,** no row was late in 12 simulated seeds. They had 40 relays with cores to spare, and 12 members of which a few are far busier than the rest, at 400 rows a second that each weigh eight.
+
+| | Worst wait, s | A relay sends, KB/s |
+|---|---|---|
+| No censors, before and after, three seeds | 2.7 | 40.7 |
+| Censors, before | 4.6 to 7.1 | 52.3 |
+| Censors, after | 4.6 to 7.1 | 51.5 |
+
+So censors cost relays 27% more bytes, and a calm day nothing. Desks send a row up to four times meanwhile.
 
 ## What is left
 
-- Bug 1518 stays open, for those causes.
 - While blocks are quick, the first lie still costs a block, or two for an envelope that left at the last call.
-- Bug 299 stays open: on full cores, censors still make rows late.
-- The peak day's slowest 1% are not reached. No relay lies there, and the simulated peak day is the same to the byte.
+- Bugs 298 and 299 stay open: on full cores, a cut or censors can still make rows late.
+- The peak day's slowest 1% are not reached. No relay lies there.

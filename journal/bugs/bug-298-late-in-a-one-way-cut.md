@@ -24,6 +24,8 @@ It is older than the client's new rules for overload. We played the first 14 s o
 | 6 of 20, cores 55% busy, six seeds | 5.0 to 6.3 | 5.1 to 5.9 |
 | The same on full cores, where no fault at all gives 7.9 to 10.2 | 10.6 to 14.0 | 11.8 to 14.7 |
 
+[Seconding what is on its way](../seconders.md#seconding-what-is-on-its-way) did not help here. Three seeds of six had late rows with it, and five without, but the worst wait was 13.2 s against 12.5 s.
+
 **Cost.** Desks hear a little later that a batch is replicated, and on full cores they send more copies.
 
 **Test.** `TestRelaysThatOnlyEachOtherHearCallNothingReplicated`. On full cores such a cut still costs over 10 s: `TestRowsAreOnTimeOnBusyCoresAsAOneWayCutBegins` is expected to fail. Its cause may not be this one. `scripts/promises/play.py desks-forgotten DIR --seed 544995 --validators 18 --clients 6` plays it.

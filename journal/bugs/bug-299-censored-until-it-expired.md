@@ -22,6 +22,8 @@ In the marked test the cores are full without censors too, and rows wait 7.9 to 
 
 The first two builds also had a trial for [bug 94](bug-94-false-ready-and-flat-tables.md), which changed how links are made.
 
-**Test.** In the simulator censors cost 5.3 s on idle cores, and 13.6 s on busy ones: `TestRowsAreOnTimeOnBusyCoresUnderCensorship` is expected to fail. Its cause may not be this one. `scripts/promises/play.py siege-3000 DIR --seed 41608` plays it.
+**Partly mended.** Desks now have [a word seconded](../seconders.md#seconding-what-is-on-its-way) after a catch or a slow block, even if it was given before. In six seeds of the marked test the worst waits fell from 11.5 to 13.0 s, to 8.7 to 9.4 s in five and 11.4 s in the sixth. `TestCensorsMakeNoRowLateOnBusyCoresWhoeverProposes` has that one, and is expected to fail. We did not trace it, or play the siege again.
+
+**Test.** In the simulator censors cost 5.3 s on idle cores, and 13.6 s on busy ones: `TestRowsAreOnTimeOnBusyCoresUnderCensorship` passes now, but narrowly, and keeps its mark. Its cause may not be this one. `scripts/promises/play.py siege-3000 DIR --seed 41608` plays it.
 
 Nodes have become cheaper since, and the test's load no longer filled its cores: its worst wait was 9.3 s. So it now weighs a row as 31, not 18, and a row waits 13.1 s.

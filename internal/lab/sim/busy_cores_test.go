@@ -118,3 +118,15 @@ func TestABlackStartsBacklogIsGoneWithinTwentySeconds(t *testing.T) {
 		t.Errorf("a row waits until %v after the restart", got.Worst-darkness)
 	}
 }
+
+func TestCensorsMakeNoRowLateOnBusyCoresWhoeverProposes(t *testing.T) {
+	testkit.Slow(t)
+	t.Parallel()
+	if openbug.MayFail(t, 299, "rows are late") {
+		return
+	}
+	censors := workload.Fault{At: 1_000, Action: workload.Byzantine, Behaviour: workload.Censor, Validators: []int{0, 1, 2, 3, 4, 5}}
+	if got := must.Get(onBusyCores(censors).Run(6)); got.Late > 0 {
+		t.Errorf("%d rows are late, and one waits %v", got.Late, got.Worst)
+	}
+}
