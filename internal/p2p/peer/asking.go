@@ -43,7 +43,7 @@ func (c *connection) withQuestion(frames []byte) []byte {
 	}
 	// A long write may wait for room, and that counts as silence too. And connections seldom go silent alone.
 	now := time.Now()
-	asks := c.unanswered.Add(now) || len(frames) >= maxFrameBody || c.link.transport.isWary(now) || c.link.transport.kept.Load() <= FewLinks
+	asks := c.unanswered.Add(now) || len(frames) >= maxFrameBody || c.link.transport.isWary(now) || !c.link.transport.isThrifty()
 	if c.wroteAt = now; asks && !c.saidGoodbye && !p.awaited.Swap(true) {
 		frames, _ = appendFrame(frames, question, nil)
 	}
@@ -68,8 +68,25 @@ func (t *Transport) turnWary() {
 	}
 }
 
-// noteDeafness is told at each pulse whether all links have brought nothing for deafTime.
-func (t *Transport) noteDeafness(deaf bool) {
+func (t *Transport) isThrifty() bool { return t.kept.Load() > FewLinks }
+
+// patience is how long an answer may be awaited. A thrifty node that has gone deaf has asked late, and makes up for that.
+// Its peers have then asked at the same moment, and if both ends of every link called together, twice as many calls would
+// queue at the proxy. So only the end with the lower number hurries.
+func (c *connection) patience() time.Duration {
+	if t := c.link.transport; c.asks && t.deaf.Load() && t.isThrifty() && t.directory.Load().Self < c.link.peer {
+		return deafSilenceTime
+	}
+	return silenceTime
+}
+
+// nodsAtOnce reports whether a question may come from a node that has gone deaf only because blocks are far apart, and hurries.
+func (t *Transport) nodsAtOnce() bool { return t.quiet.Load() && t.isThrifty() }
+
+// noteDeafness is told at each pulse for how long all links have brought nothing.
+func (t *Transport) noteDeafness(length time.Duration) {
+	deaf := length >= deafTime
+	t.quiet.Store(length >= deafTime/2)
 	if was := t.deaf.Swap(deaf); deaf && !was {
 		t.askLateQuestions()
 	}

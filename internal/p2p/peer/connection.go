@@ -122,7 +122,10 @@ func (c *connection) awaitTurn() bool {
 
 func (c *connection) deliver(f frame) {
 	t, cost := c.link.transport, f.size
-	if c.stream.socket.pulse.noteFrame(f.channel == question || f.channel != nod && !c.asks); f.channel >= channelCount {
+	if c.stream.socket.pulse.noteFrame(f.channel == question || f.channel != nod && !c.asks); f.channel == question && t.nodsAtOnce() {
+		c.nodNow()
+	}
+	if f.channel >= channelCount {
 		cost += messageCost
 	} else {
 		c.active.Store(true)

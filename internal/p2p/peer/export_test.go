@@ -22,3 +22,6 @@ func (t *Transport) Age() { t.madeAt = t.madeAt.Add(-StartTime) }
 
 // Thrift has a transport ask for nods as one with many links does.
 func (t *Transport) Thrift() { t.kept.Store(FewLinks + 1) }
+
+// IsDeaf reports whether all links have been quiet for deafTime.
+func (t *Transport) IsDeaf() bool { return t.deaf.Load() }

@@ -81,7 +81,7 @@ func (t *Transport) watchForSilence() {
 			}
 		}
 		deafFor = prolong(deafFor, !heard)
-		t.noteDeafness(deafFor >= deafTime)
+		t.noteDeafness(deafFor)
 	}
 }
 
@@ -97,7 +97,7 @@ func (c *connection) takePulse() (heard bool) {
 		p.owedFor = 0
 		c.nodNow()
 	}
-	if p.silentFor >= silenceTime && p.doubted.CompareAndSwap(false, true) {
+	if p.silentFor >= c.patience() && p.doubted.CompareAndSwap(false, true) {
 		c.link.transport.spawn(func() {
 			defer p.doubted.Store(false)
 			c.replaceUnlessHeard(arrivals)

@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -21,6 +22,8 @@ type proxy struct {
 	calls atomic.Int64
 	// It holds back the data of the connections up to these numbers, in each direction.
 	heldOut, heldBack atomic.Int64
+	// callees has the node that each connection was for, by its number.
+	callees sync.Map
 }
 
 func (p *proxy) hold(upTo int64) {
@@ -55,6 +58,7 @@ func severalBehindProxy(t *testing.T, count int) (*recorded, *proxy) {
 			for caller, err := listener.Accept(); err == nil; caller, err = listener.Accept() {
 				if callee, err := net.Dial("tcp", address); err == nil {
 					number := p.calls.Add(1)
+					p.callees.Store(number, i)
 					go carry(caller, callee, number, &p.heldOut)
 					go carry(callee, caller, number, &p.heldBack)
 				}
@@ -114,6 +118,46 @@ func TestALoneWriteFindsAHungProxyWhenAllLinksAreQuiet(t *testing.T) {
 	p.hold(p.calls.Load())
 	r.Transports[0].Send(1, peer.Consensus, []byte("lost"))
 	next(t, r.events[1])
+}
+
+func TestANodeThatHasGoneDeafCallsItsHigherPeersFirst(t *testing.T) {
+	const self, count = 4, 9
+	r, p := severalBehindProxy(t, count)
+	r.Transports[self].Thrift()
+	others := slices.Delete([]stake.Index{0, 1, 2, 3, 4, 5, 6, 7, 8}, self, self+1)
+	for _, other := range others {
+		r.exchange(t, other, self, "before")
+		r.exchange(t, self, other, "answered, so that it has no doubts of its own")
+	}
+	time.Sleep(2 * peer.SilenceTime) // Its late questions are answered meanwhile.
+	for !r.Transports[self].IsDeaf() {
+		time.Sleep(quiet)
+	}
+	before := p.calls.Load()
+	p.hold(1 << 30)
+	for _, other := range others {
+		r.Transports[self].Send(other, peer.Consensus, []byte("lost"))
+	}
+	for began := time.Now(); p.calls.Load() <= before+count/2; time.Sleep(quiet) {
+		if time.Since(began) > patience {
+			t.Fatal("the silence had no effect")
+		}
+	}
+	for number := before + 1; number <= before+count/2; number++ {
+		if callee, _ := p.callees.Load(number); callee.(int) < self {
+			t.Errorf("call %d is to %d", number-before, callee)
+		}
+	}
+}
+
+func TestBlocksThatAreFarApartBringNoSecondCall(t *testing.T) {
+	r, p := behindProxy(t)
+	r.Transports[0].Thrift()
+	r.Transports[1].Thrift()
+	r.exchange(t, 0, 1, "a block")
+	if time.Sleep(2 * peer.SilenceTime); p.calls.Load() != 1 {
+		t.Errorf("there were %d calls", p.calls.Load())
+	}
 }
 
 // 0 writes to 2 only once, and keeps hearing 3. It learns from its link to 1 that connections go silent.

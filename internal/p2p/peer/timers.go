@@ -55,6 +55,8 @@ const (
 	// deafTime is how long all of a node's links must be quiet, for every write to ask until one of them is heard. With
 	// less, that would happen between any two pairs of blocks.
 	deafTime = 4 * pulseGap
+	// deafSilenceTime can take the place of silenceTime then: see patience.
+	deafSilenceTime = 2 * pulseGap
 	// handshakeTimeout is long because a paused peer's kernel still accepts the
 	// connection, and the peer answers the moment it resumes.
 	handshakeTimeout = 10 * time.Second

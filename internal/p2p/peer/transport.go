@@ -88,8 +88,8 @@ type Transport struct {
 	handshakes                          workbench
 	// foundSilentAt is when a silent connection was last replaced, or nil.
 	foundSilentAt atomic.Pointer[time.Time]
-	// deaf is set while no link has brought anything for deafTime.
-	deaf atomic.Bool
+	// deaf is set while no link has brought anything for deafTime, and quiet after half as long.
+	deaf, quiet atomic.Bool
 
 	passage    atomic.Pointer[passage]
 	introducer Introducer
