@@ -13,6 +13,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [joint-signatures](joint-signatures.md) | A void that covers what was signed together with the sender, and an operation that is done once |
 | [repair-in-ranges](repair-in-ranges.md) | Why repair was slow, and an archive that answers around its gaps |
 | [leads-of-access-and-upgrades](leads-of-access-and-upgrades.md) | What became of each lead of those two tests |
+| [leads-of-desks](leads-of-desks.md) | What became of each lead of the tests of desks and of a custodian's week |
 | [climbs](climbs.md) | A black start, a crowded day and an upgrade at full size: where their time went, and what the cures gained |
 | [timing-the-climbs](timing-the-climbs.md) | The last release against the cures, three times each on one machine: gains, costs and the worse runs |
 | [transfers-first](transfers-first.md) | A settlement clock that yields to a backlog, with a floor |
@@ -1049,7 +1050,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1472](bugs/bug-1472-python-program-crashes-on-a-step.md) | the manual's Python program crashed for good at an open trade | mended |
 | [1473](bugs/bug-1473-a-proof-for-each-turn-of-statements.md) | the gateway writes a day's proof again in each turn | mended |
 | [1474](bugs/bug-1474-a-file-after-a-holiday-is-never-sent.md) | after a new holiday, a large file of like trades is never sent | mended |
-| [1475](bugs/bug-1475-large-members-cannot-be-listed-from-afar.md) | large members and pledges can't be listed from afar | **open** |
+| [1475](bugs/bug-1475-large-members-cannot-be-listed-from-afar.md) | large members and pledges couldn't be listed from afar | **open** |
 | [1476](bugs/bug-1476-one-position-stops-a-take-over-list.md) | one long name or large position stops a whole `take-over-list` | mended |
 | [1477](bugs/bug-1477-an-authorisation-never-verifies-after-a-change.md) | no earlier authorisation verifies after a change of stakes or keys | **open** |
 | [1478](bugs/bug-1478-totals-leave-out-outside-payments.md) | a file's totals left out its outside payments | mended |
@@ -1058,7 +1059,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1481](bugs/bug-1481-the-forecast-misses-payouts-and-claims.md) | the forecast misses unapproved payouts, and claims on a bond that is being repaid | mended |
 | [1482](bugs/bug-1482-a-claims-debit-and-an-acceptances-quantity.md) | a claim between two clients has no debit, and an acceptance has only the rest | mended |
 | [1483](bugs/bug-1483-serve-failed-common-clients.md) | `serve` failed common clients | mended |
-| [1484](bugs/bug-1484-lesser-faults-of-the-console.md) | lesser faults of the console | **open** |
+| [1484](bugs/bug-1484-lesser-faults-of-the-console.md) | lesser faults of the console | mended |
 | [1485](bugs/bug-1485-a-revoked-key-signs-a-restart.md) | a suspended operator's revoked key signed a restart that took over a healthy chain | mended |
 | [1486](bugs/bug-1486-a-restore-stops-below-the-reported-height.md) | a restore lost receipts that the bucket was reported to have | mended |
 | [1487](bugs/bug-1487-a-restored-bucket-lacks-signatures.md) | a restored bucket lacked desks' signatures | mended |
@@ -1140,7 +1141,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1572](bugs/bug-1572-void-takes-a-respelt-ref.md) | `void` and `status` took a ref's other Unicode form | mended |
 | [1573](bugs/bug-1573-verify-passes-wrong-rows.md) | `verify` passed statements with rows that are known to be wrong | mended |
 | [1574](bugs/bug-1574-repeat-fails-as-refused.md) | a repeat failed as if refused, when its receipts' file could not be opened | mended |
-| [1575](bugs/bug-1575-old-cursor-gets-half-a-repayment.md) | from a cursor of release 0.3, an export can give half of a repayment's supply | **open** |
+| [1575](bugs/bug-1575-old-cursor-gets-half-a-repayment.md) | from a cursor of release 0.3, an export could give half of a repayment's supply | **open** |
 | [1576](bugs/bug-1576-the-audit-passed-a-refused-hold.md) | the audit of feeds passed a hold that was refused for lack of room | mended |
 | [1577](bugs/bug-1577-a-log-restored-in-place-paid-twice.md) | a log that was restored in place paid twice | mended |
 | [1578](bugs/bug-1578-a-backup-from-before-the-upgrade-paid-twice.md) | a backup from before the upgrade paid twice | mended |
@@ -1206,6 +1207,9 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1853](bugs/bug-1853-an-agent-needed-an-archive-for-its-refs.md) | without an archive the agent stopped paying once the ledger had forgotten its first refs | mended |
 | [1854](bugs/bug-1854-a-repeated-file-scanned-its-history-many-times.md) | with one relay in reach, a repeated file of open trades took minutes | mended |
 | [1855](bugs/bug-1855-serve-reordered-a-hold-and-a-release.md) | `serve` sent a hold and a release of one trade out of order | mended |
+| [1920](bugs/bug-1920-a-holds-face-amount-went-unchecked.md) | a hold's face amount went unchecked if the bond's unit had never been read | mended |
+| [1921](bugs/bug-1921-a-statement-of-a-retired-table-was-taken.md) | clients took a statement of positions that a retired table had signed | mended |
+| [1922](bugs/bug-1922-a-modified-trade-stopped-failing.md) | a trade that was modified after its cut-off was listed as awaiting its date | mended |
 
 | What no design can mend | |
 |---|---|
