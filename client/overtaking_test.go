@@ -212,3 +212,12 @@ func TestADeliveryLeavesAnObserversEnvelopeOfRationedPayments(t *testing.T) {
 		t.Errorf("they have left as %s", refs)
 	}
 }
+
+func TestAHoldThatHasGoneAheadStillComesBeforeALaterRelease(t *testing.T) {
+	c, sent := rationedClient(t)
+	sent(instruction.Instruction{Kind: instruction.Hold, By: 1, Ref: "H", Target: "T"})
+	sent(instruction.Instruction{Kind: instruction.Release, By: 1, Ref: "R", Target: "T"})
+	if clear(c.heldUp); sent() != "P;H;HR;" {
+		t.Errorf("they have left as %s", sent())
+	}
+}

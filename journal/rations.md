@@ -52,7 +52,7 @@ A ration by member made [bug 1596](bugs/bug-1596-a-hold-waits-behind-rationed-pa
 | Keep an exact index of what is outstanding about each trade | A map update for each instruction, just when the desk is short of time. |
 | Relays name the sources, and the client looks through the backlog afresh | Kept. One look replaces the list of subjects, its lifetime, and the two ways of taking holds out. It runs only while a stop is in line or the sender is rationed. |
 
-The property found one fault in the first build. A trade left its gathering to go ahead, the backlog ended a moment later, and the hold behind it arrived first. So what goes ahead now leaves a copy if a later row depends on it. With that, 24 seeds passed.
+The property found one fault in the first build. A trade left its gathering to go ahead, the backlog ended a moment later, and the hold behind it arrived first. So what goes ahead now leaves a copy if a later row depends on it. With that, 24 seeds passed. A stop always leaves one, since its release may come a moment after it has gone: see `TestAHoldThatHasGoneAheadStillComesBeforeALaterRelease`.
 
 In the property, the rationed payments' own longest wait rose from 7.4 s to between 8 and 10 s. We did not trace why. The bug's case, on version 4 and three cores, had its 50 deliveries settled in 1.5 s and its hold in 3.1 s, during a late block. Bug 1441's case refused none of 4,720,000, and none was late.
 
