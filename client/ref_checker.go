@@ -221,8 +221,12 @@ func (r *refChecker) inquire(reader instruction.Signer, q *inquiry) {
 func (r *refChecker) pursue(reader instruction.Signer, all []*inquiry) {
 	ctx, cancel := context.WithCancel(r.network.lifetime())
 	defer cancel()
+	areMoot := make([]func() bool, len(all)) // A shared scan writes whole inquiries back meanwhile.
+	for i, q := range all {
+		areMoot[i] = q.isMoot
+	}
 	go func() {
-		for ctx.Err() == nil && slices.ContainsFunc(all, func(q *inquiry) bool { return !q.isMoot() }) {
+		for ctx.Err() == nil && slices.ContainsFunc(areMoot, func(isMoot func() bool) bool { return !isMoot() }) {
 			time.Sleep(sweepInterval)
 		}
 		cancel()
