@@ -1,6 +1,6 @@
 # Bug 1797: many relays find a hung proxy late
 
-**Open.** A second test played the fix behind the first tester's slower proxy, on a busy machine. The worst waits were 9.4, 10.3, 10.0, 11.0, 8.5 and 13.5 s, where release 0.3 had 5.1, 6.8, 10.8 and 5.9 s. So the proxy in which the fix was measured is an easier case. The cause of the rest is not known, and it takes 68 real relays, so it has no marked test. We keep the fewer nods, since bug 1529 needs no faulty proxy, and was worse.
+**Open.** It is mended in part. We keep the fewer nods, since bug 1529 needs no faulty proxy, and was worse.
 
 Found by an independent model-run test of [nods only when asked](../asking-for-nods.md), before its release.
 
@@ -21,6 +21,23 @@ These are 68 real relays on seven cores of a busy machine, with the builds taken
 
 **What failed.** One second of quiet passes between any two pairs of blocks, so that brought all nods back. Our first proxy, in Python, could not keep up with the calls, and added seconds to every build: 11.8 and 12.8 s before the fix, and 10.2 s for 0.3. Behind it, late questions without the rule on quiet took 14.1 and 11.5 s. With two spare questions a second besides, it was 11.7 s in one run.
 
-**Cost.** About 2% more packets in a calm network, which is near the spread between runs. A network whose blocks are over 2 s apart gets back many of its nods. Recovery is still a few seconds slower than in 0.3. We did not measure hundreds of relays, or a hang of only some links, and the simulator has no wariness.
+**Behind a slower proxy.** A second test used the first tester's proxy, in Python, and had waits of 8.5 to 13.5 s, where release 0.3 had 5.1 to 10.8 s. We counted that proxy's calls in each half second. With 0.3 they began 2 s after the hang, and came in waves. With our fix nearly all came at 5 to 6 s, from both ends of every link at once, and queued.
 
-**Test.** `TestALoneWriteFindsAHungProxyWhenAllLinksAreQuiet` and `TestOneSilentConnectionCastsDoubtOnWritesThatAskedNothing`.
+So a node with many links that has heard nothing for 2 s now waits only 1 s for a nod, from the peers with higher numbers. Such a node nods at once if it has heard nothing for 1 s, or blocks that are far apart would bring calls. These runs had six cores, which other work shared, and the builds took turns.
+
+| | Worst waits, in seconds |
+|---|---|
+| Release 0.3 | 10.7, 4.9, 7.3, 15.8, 13.8 |
+| Before | 12.4, 11.4, 13.6 |
+| **The lower end hurries** | 7.6, 8.4, 9.1, 11.4, 7.8 |
+| It hurries for as long as it is wary | 10.6, 9.9 |
+| Late questions go back only 3 s, alone and with the hurry | 10.4; 9.5, 10.9, 9.5 |
+| It hurries, and at its first find asks on all its links, while the higher end waits 5 s | 11.4, 12.6, 14.5 |
+
+The first two runs of the bold row were of a trial without the early nod. Its median is now no worse than 0.3's, but the spread is wide, and no build always keeps to 10 s there.
+
+**Cost.** The first fix adds about 2% of packets in a calm network, which is near the spread between runs. A network whose blocks are over 2 s apart gets back many of its nods. The hurry adds no question, and its packets were not measured.
+
+**What is left.** Behind that proxy one run in five still took over 10 s. If only some links hang, nobody goes deaf, and a lone write on one is not followed up, as it was in 0.3. We did not measure hundreds of relays, and the simulator has no wariness.
+
+**Tests.** `TestALoneWriteFindsAHungProxyWhenAllLinksAreQuiet`, `TestOneSilentConnectionCastsDoubtOnWritesThatAskedNothing`, `TestANodeThatHasGoneDeafCallsItsHigherPeersFirst` and `TestBlocksThatAreFarApartBringNoSecondCall`. `TestALoneWriteFindsAHungProxyThoughOtherLinksWork` is expected to fail.

@@ -15,6 +15,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/testkit"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 // A proxy stands before every peer port. It numbers its connections from 1.
@@ -179,6 +180,27 @@ func TestOneSilentConnectionCastsDoubtOnWritesThatAskedNothing(t *testing.T) {
 				return len(r.events[2]) > 0
 			})
 		})
+	}
+}
+
+func TestALoneWriteFindsAHungProxyThoughOtherLinksWork(t *testing.T) {
+	r, p := severalBehindProxy(t, 3)
+	if openbug.Fails(t, 1797, "nothing has followed the lost write") {
+		return
+	}
+	r.Transports[0].Thrift()
+	r.exchange(t, 1, 0, "before")
+	r.exchange(t, 0, 1, "answered, so that 1 has no doubts of its own")
+	p.hold(p.calls.Load())
+	r.exchange(t, 2, 0, "on a new connection")
+	before := p.calls.Load()
+	r.Transports[0].Send(1, peer.Consensus, []byte("lost"))
+	for range 2 * peer.SilenceTime / quiet {
+		r.exchange(t, 2, 0, "chatter")
+		time.Sleep(quiet)
+	}
+	if p.calls.Load() == before {
+		t.Error("nothing has followed the lost write")
 	}
 }
 
