@@ -18,4 +18,14 @@ We held the level at 64 KiB among five relays, and read five blocks of each case
 
 **Why it is not mended.** The level halves with every slow pair, whatever made that slow. Beside a slow disk, the leak is part of what keeps an honest busy member's rows in time. So first the level must stop falling when less load doesn't make pairs quicker. Then a relay can carry what a member has had over its level into later blocks, as a debt, for both kinds of lane. That needs the review's case and the grey day again.
 
+**Tried.** We built two steps, and read four blocks of the marked test with each. It allows 213 KiB.
+
+| The member's KiB in each block | Through one relay | Through five |
+|---|---|---|
+| As it is | 171, 85, 85, 514 | 857, 428, 428, 771 |
+| `expressAllowance` always bounds a member that has a ceiling | 85 in each | 428 in each |
+| And what it had over twice its level is a debt | 85 in each | 428, 0, 0, 0 |
+
+So the mean can be held, but no single block can: each relay takes one envelope before it hears of the others'. The debt also shuts the member out for three blocks, which would make an honest one's rows late. We kept neither, since the level still falls beside a slow disk.
+
 **Test.** `TestAMemberThatSendsLargeEnvelopesKeepsToItsCeiling` is expected to fail.

@@ -37,4 +37,6 @@ We also weighed dropping the trial and the Refusal altogether, now that every en
 A third attempt shortened the trial. After a Refusal, a ticket whose lower rival had had its timeout was dated only as late as its contents needed. Of 80 such runs 17 took over 5 s, and the worst 7.3 s. With repeats every second too, 7 did, and 5.5 s.
 The marked test then passed, but only by its seeds. We kept neither.
 
+A fourth, brief attempt went at the last wait, on a guess from [bug 272](bug-272-a-stall-and-a-slow-clock.md): that the slow clock opens that height late, and refuses its first candidate as censorship. We had it excuse such candidates after an emergency block, and then also open the height at once. With the marked test's partition, 2 seeds of 80 took over 5 s, and the worst 5.8 s, with either and with neither. We did not trace why.
+
 **Test.** `TestABareQuorumWhoseClocksAreFarApartResumesWithinFiveSecondsOfAPartition` is expected to fail.
