@@ -30,11 +30,12 @@ Each row is one run of the same case, on three shared cores.
 | The speedometer, and a small first block in place of the bound on a member | 4.7, 2.7 | 24.4 | 12.8 | 11,754 |
 | The speedometer, and the bound in the bulk lanes | 5.5, 2.3 | 12.7 | 10.1 | 0 |
 | The bound in both kinds of lane, as kept | 5.3, 2.2 | 11.8 | 9.7 | 0 |
+| The same again, not logged | | 14.7 | 12.6 | 0 |
 
 **What failed.** A small first block left the flood in the lanes, ahead of the others' bulk. It also does nothing if the stall holds up a closing block, and only a ticket may be so small without being refused.
 
 **Cost.** In a stall, more of one member's backlog waits at its desk, and is sent once blocks come. We did not measure that at full size.
 
-**What is left.** The case still has waits of just under 12 s. The first block takes twice what its relay foresees, since checks and receipts then compete with it. And several members together can still fill a block that goes by a guess.
+**What is left.** The case still has waits of 12 to 15 s. The first block takes twice what its relay foresees, since checks and receipts then compete with it. And several members together can still fill a block that goes by a guess.
 
 **Tests.** `TestBlocksThatTakeLongToExecuteShrinkTheWindow` and `TestOneMembersFloodInAStallFillsNoMoreThanRelaysCanForesee`. `TestTheFirstBlockAfterAStallIsNoLargerThanRelaysCanForesee` is expected to fail.
