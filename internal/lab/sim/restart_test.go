@@ -351,6 +351,6 @@ func TestLeavesTakeOverFromRelaysThatAreLost(t *testing.T) {
 		m.holdDown()
 	}
 	w.run(20 * time.Second)
-	w.halt(slices.Concat(w.machines[:1], w.machines[4:])).finish(t, restart.Options{RetireAbsent: true, Stakes: map[string]uint64{w.network.Genesis.Validators[0].Name: 11}})
+	w.halt(slices.Concat(w.machines[:1], w.machines[4:])).finish(t, restart.Options{RetireAbsent: true, Stakes: map[string]uint64{"0": 11}})
 	expectTransfer(t, w, 30*time.Second)
 }
