@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/rule"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
@@ -59,8 +60,7 @@ func MadeUpAt(ref string) uint64 {
 	return 0
 }
 
-// VoidOwn is Void without the search for what the signer has signed together with another sender. The receipt of a Void that is
-// not Cancelled says that there may be such an instruction.
+// VoidOwn is Void without the search for what the signer has signed together with another sender. StopJoint does the rest.
 func (c *Client) VoidOwn(ctx context.Context, signer instruction.Signer, ref string) (*receipt.Receipt, error) {
 	r, err := c.Instruct(ctx, &instruction.Instruction{Kind: instruction.Void, By: signer.Member, Ref: ref}, signer)
 	if used, is := errors.AsType[*RefUsedError](err); is {
@@ -70,6 +70,10 @@ func (c *Client) VoidOwn(ctx context.Context, signer instruction.Signer, ref str
 	if rejection, is := errors.AsType[*UndecidedError](err); is && rejection.Reason == instruction.SignerNotPermitted {
 		if status, _ := c.Status(ctx, signer, ref); status.Receipt != nil {
 			r, err = status.Receipt, nil
+		}
+		// The ledger lets it stop the ref's joint signatures only while it can cancel. StopJoint will say whether that has worked.
+		if err == nil && r.Outcome == instruction.AwaitingApproval && rule.AVoidCoversJointSignatures.HoldsIn(c.ProtocolVersion()) {
+			c.standInForVoids(ctx, signer, instruction.UntilStopsJoint, ref)
 		}
 	}
 	if err != nil || r.Outcome != instruction.AwaitingApproval {

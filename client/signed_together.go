@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync"
+	"time"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/rule"
@@ -17,44 +19,107 @@ import (
 
 const firstSpan = 1024
 
-// StopJoint takes a ref and its receipt from VoidOwn. It sees to it that nothing enters any more which the signer's member has signed
-// together with another sender of that ref. It reports whether the ledger has proven that nothing ever has.
-func (c *Client) StopJoint(ctx context.Context, signer instruction.Signer, r *receipt.Receipt) (isRuledOut bool, err error) {
-	mayBe, err := c.stopJoint(ctx, signer, r)
-	return !mayBe && c.options.Genesis.HasAlwaysHad(rule.AVoidCoversJointSignatures), err
+// A JointAnswer is what the ledger says of the instructions that a member has signed together with other senders of one ref.
+type JointAnswer struct {
+	// MayHaveEntered speaks only of the time since protocol version 5.
+	MayHaveEntered bool
+	// IsRuledOut says that none has ever entered.
+	IsRuledOut bool
+	// Err says that there is no answer, and that nothing may have been stopped.
+	Err error
 }
 
-// stopJoint speaks only of what has entered since protocol version 5.
-func (c *Client) stopJoint(ctx context.Context, signer instruction.Signer, r *receipt.Receipt) (mayHaveEntered bool, err error) {
-	switch in := &r.Instruction; {
-	case !rule.AVoidCoversJointSignatures.HoldsIn(c.ProtocolVersion()):
-		return false, nil
-	case in.Kind == instruction.Void && rule.AVoidCoversJointSignatures.HoldsIn(c.receipts.History().InForceAt(r.Height).Version):
-		return r.Outcome != instruction.Cancelled, nil
-	default:
-		return c.standInForVoid(ctx, signer, in.RefOf(signer.Member), instruction.UntilStopsJoint)
+var errNotThisKeysRef = &UndecidedError{Reason: instruction.SignerNotPermitted, Field: "ref", Problem: "is not one that this user may use: void it with a key that may"}
+
+// StopJoint takes receipts from calls of VoidOwn that began at some time or later. Under the ref of each that has ended with nothing
+// moved, it sees to it that nothing enters any more which the signer's member has signed together with another sender. Read the
+// history only after it has returned.
+func (c *Client) StopJoint(ctx context.Context, signer instruction.Signer, began time.Time, receipts ...*receipt.Receipt) []JointAnswer {
+	answers := make([]JointAnswer, len(receipts))
+	_, err := c.recentHeight(ctx) // An old receipt doesn't show today's version.
+	var refs []string
+	var places []int
+	for i, r := range receipts {
+		switch {
+		case err != nil:
+			answers[i].Err = err
+		case isAlive(r) || !rule.AVoidCoversJointSignatures.HoldsIn(c.ProtocolVersion()):
+		case c.isVoidSince(r, began):
+			answers[i] = c.jointAnswer(r.Outcome != instruction.Cancelled)
+		default:
+			refs, places = append(refs, r.Instruction.RefOf(signer.Member)), append(places, i)
+		}
 	}
+	for i, answer := range c.standInForVoids(ctx, signer, instruction.UntilStopsJoint, refs...) {
+		answers[places[i]] = answer
+	}
+	return answers
 }
 
-// RuleOutJoint reports what StopJoint does, for any ref, and stops nothing.
+// isVoidSince reports whether a receipt is of a Void that stops all that was signed jointly by some time. An earlier one may not:
+// once the ledger has forgotten it, it lets later signatures in.
+func (c *Client) isVoidSince(r *receipt.Receipt, began time.Time) bool {
+	return r.Instruction.Kind == instruction.Void && r.Instruction.SignedAt() >= began.UnixMilli() &&
+		rule.AVoidCoversJointSignatures.HoldsIn(c.receipts.History().InForceAt(r.Height).Version)
+}
+
+func (c *Client) jointAnswer(mayHaveEntered bool) JointAnswer {
+	return JointAnswer{MayHaveEntered: mayHaveEntered, IsRuledOut: !mayHaveEntered && c.options.Genesis.HasAlwaysHad(rule.AVoidCoversJointSignatures)}
+}
+
+// RuleOutJoint gives a JointAnswer's IsRuledOut for any ref, and stops nothing.
 func (c *Client) RuleOutJoint(ctx context.Context, signer instruction.Signer, ref string) (isRuledOut bool, err error) {
 	if !c.options.Genesis.HasAlwaysHad(rule.AVoidCoversJointSignatures) {
 		return false, nil
 	}
-	mayBe, err := c.standInForVoid(ctx, signer, ref, instruction.UntilAsksJoint)
-	return !mayBe, err
+	answer := c.standInForVoids(ctx, signer, instruction.UntilAsksJoint, ref)[0]
+	return answer.IsRuledOut, answer.Err
 }
 
-func (c *Client) standInForVoid(ctx context.Context, signer instruction.Signer, ref string, until int64) (mayHaveEntered bool, err error) {
-	own, err := c.NewRef(ctx)
-	if err != nil {
-		return true, err
+// standInForVoids sends a Reserve for each ref, all at once.
+func (c *Client) standInForVoids(ctx context.Context, signer instruction.Signer, until int64, refs ...string) []JointAnswer {
+	answers, signing := make([]JointAnswer, len(refs)), SignWith(signer)
+	if len(refs) == 1 {
+		signing = SignAlone(signer)
 	}
-	r, err := c.Instruct(ctx, &instruction.Instruction{Kind: instruction.Reserve, By: signer.Member, Ref: signer.OwnRef(own), Target: ref, Until: until}, signer)
-	if err == nil && r.Outcome != instruction.Settled && r.Outcome != instruction.NotPermitted {
-		err = &UndecidedError{Field: "ref", Problem: "the question about it was " + r.Outcome.String()}
+	var unanswered sync.WaitGroup
+	unanswered.Add(len(refs))
+	for i, ref := range refs {
+		done := func(r *receipt.Receipt, err error) {
+			answers[i] = c.answerOfStandIn(r, err)
+			unanswered.Done()
+		}
+		own, err := c.NewRef(ctx)
+		if err == nil {
+			err = c.SubmitForFirst(ctx, &instruction.Instruction{Kind: instruction.Reserve, By: signer.Member, Ref: signer.OwnRef(own), Target: ref, Until: until}, done, signing)
+		}
+		if err != nil {
+			done(nil, err)
+		}
 	}
-	return err != nil || r.Outcome != instruction.Settled, err
+	unanswered.Wait()
+	return answers
+}
+
+func (c *Client) answerOfStandIn(r *receipt.Receipt, err error) JointAnswer {
+	switch {
+	case err != nil:
+		return JointAnswer{Err: err}
+	case r.Outcome == instruction.Settled || r.Outcome == instruction.NotPermitted:
+		return c.jointAnswer(r.Outcome == instruction.NotPermitted)
+	case r.Outcome == instruction.NotOpen:
+		return JointAnswer{Err: errNotThisKeysRef}
+	}
+	return JointAnswer{Err: &UndecidedError{Field: "ref", Problem: "the question about it was " + r.Outcome.String()}}
+}
+
+// CheckNoOperation is for a ref under which the ledger says that something may have entered, and FindCosigned has found some
+// instructions. It fails if that may be an operation, since one who signs that jointly is no party, and has no outcome of it.
+func (c *Client) CheckNoOperation(member uint64, found []*receipt.Receipt) error {
+	if len(found) > 0 || !c.receipts.History().HasHadOperator(member) {
+		return nil
+	}
+	return &UndecidedError{Reason: instruction.CheckHistory, Field: "ref", Problem: "you may have signed an operation of that ref together with another operator, which only that one's status shows"}
 }
 
 // Void forces an answer for a ref: one of the signer's own, which may be one under which it has cosigned, or the sender's of an
@@ -67,13 +132,14 @@ func (c *Client) standInForVoid(ctx context.Context, signer instruction.Signer, 
 //
 // For an instruction that awaits approval, Void sends that Cancel itself, and returns the instruction's receipt after it.
 func (c *Client) Void(ctx context.Context, signer instruction.Signer, ref string) (*receipt.Receipt, error) {
+	began := time.Now()
 	r, err := c.VoidOwn(ctx, signer, ref)
 	if err != nil || isAlive(r) {
 		return r, err
 	}
-	if mayBe, err := c.stopJoint(ctx, signer, r); err != nil {
-		return nil, err
-	} else if !mayBe {
+	if answer := c.StopJoint(ctx, signer, began, r)[0]; answer.Err != nil {
+		return nil, answer.Err
+	} else if !answer.MayHaveEntered {
 		return r, nil
 	}
 	found, err := c.FindCosigned(ctx, signer, ref)
@@ -82,8 +148,11 @@ func (c *Client) Void(ctx context.Context, signer instruction.Signer, ref string
 			return other, nil
 		}
 	}
-	if err != nil && (r.Instruction.Kind == instruction.Void || !errors.Is(err, ErrSomeAccounts)) { // A user means the one that she can see.
+	if err != nil {
 		return nil, &UndecidedError{instruction.CheckHistory, "ref", "moves nothing of your own, but you may have signed another member's instruction of that ref", err}
+	}
+	if err := c.CheckNoOperation(signer.Member, found[ref]); err != nil {
+		return nil, err
 	}
 	return r, nil
 }

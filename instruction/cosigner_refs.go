@@ -31,6 +31,7 @@ const (
 
 // A Void can't have a ref that an instruction of its member's own has used. So from protocol version 5, a Reserve of one's own ref
 // until one of these times, which are long past, stands in for it. It ends as NotPermitted where the Void would, or else settles.
+// It is NotOpen, and does nothing, if the ref is not for its key to void.
 const (
 	// UntilStopsJoint also stops the member's joint signatures under the Target, as a Void does.
 	UntilStopsJoint = 1

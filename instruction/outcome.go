@@ -37,7 +37,7 @@ const (
 	LimitReached
 	// Lapsed means that an open instruction waited for as long as it could.
 	Lapsed
-	// NotOpen answers a Hold or a Release of something that is not open, or is not its sender's to hold.
+	// NotOpen answers a Hold or a Release of something that is not open, or is not its sender's to hold. See also UntilStopsJoint.
 	NotOpen
 	// AlreadyRequested refuses a Cancel if its sender has already asked to cancel that trade, and the other side has
 	// yet to agree.

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tidewater-clearing/tidewater/client"
+	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/desk/governance"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 )
@@ -44,6 +45,19 @@ func (d *desk) checkDropped(command *cobra.Command, now *governance.State, dropp
 		command.PrintErrf("warning: this drops the amendment with %s\n", name)
 	}
 	return nil
+}
+
+// checkKeyDrops is checkDropped for a draft that may change its member's key. Nothing holds up the revoking of a stolen one.
+func (d *desk) checkKeyDrops(command *cobra.Command, in *instruction.Instruction) error {
+	if in.Kind != instruction.ReplaceKey && in.Kind != instruction.RevokeKey {
+		return nil
+	}
+	now := d.glance(command)
+	if now == nil {
+		return nil
+	}
+	d.dropsAmendments = d.dropsAmendments || in.Kind == instruction.RevokeKey
+	return d.checkDropped(command, now, now.DroppedAtOnce(in))
 }
 
 // checkListDrops is checkDropped for an amendment that may be a list of operators.

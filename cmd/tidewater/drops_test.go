@@ -2,6 +2,8 @@ package main
 
 import (
 	"fmt"
+	"io"
+	"strings"
 	"testing"
 
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
@@ -34,4 +36,30 @@ func TestARoutineChangeOfAnOperatorsKeyKeepsAnUpgradeThatWaits(t *testing.T) {
 	expect("replace-key --keep-waiting --key 1.key --new-key new.key --ref K --draft K.draft", "", "")
 	expect("cosign K.draft --submit", "outcome settled", "")
 	expect("replace-key --operator-only --key 1.key --new-key new.key --ref K", "", dropped)
+}
+
+func TestADraftThatChangesAKeyDropsNoAmendmentInSilence(t *testing.T) {
+	_, expect := openDesk(t)
+	const both = " --key 0.key --key 1.key"
+	upgrade := serialIn(expect("upgrade --ref G --parameter uplinks=3 --height 99999"+both, "outcome settled", ""))
+	line := "set-operators --threshold 2 --ref L" + both
+	for member := range 3 {
+		line += fmt.Sprintf(" %d=%x", member, must.Get(readSigner(fmt.Sprint(member, ".key"))).Secret.Public())
+	}
+	list := serialIn(expect(line, "outcome settled", ""))
+	expect("keygen member --plain --member 2 --version 1 --out 2-1.key", "", "")
+	expect("replace-key --keep-waiting --key 2.key --new-key 2-1.key --ref K --draft K.draft", "", "")
+	expect("cosign K.draft --submit", "", "would drop what waits with serial "+list)
+	expect("cosign K.draft --submit --drop-amendments", "outcome settled", "")
+
+	expect("keygen member --plain --member 1 --version 1 --out 1-1.key", "", "")
+	expect("replace-key --cancel-waiting --key 1.key --new-key 1-1.key --ref K --draft R.draft", "", "")
+	var warnings strings.Builder
+	root := newRootCommand()
+	root.SetArgs(strings.Fields("cosign R.draft --submit"))
+	root.SetOut(io.Discard)
+	root.SetErr(&warnings)
+	if err := root.ExecuteContext(t.Context()); err != nil || !strings.Contains(warnings.String(), "drops the amendment with serial "+upgrade) {
+		t.Errorf("%v, after %q", err, warnings.String())
+	}
 }

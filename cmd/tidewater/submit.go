@@ -7,11 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -184,6 +184,7 @@ func (f *fileSubmission) send(ctx context.Context, c *client.Client, lines []bul
 	f.refused = receiptfile.Batch{}
 	defer f.saveRefusals(f.refused)
 	var voids []bulk.Answer
+	began := time.Now()
 	err := bulk.Send(ctx, c, lines, f.options, func(answer bulk.Answer) error {
 		if lines[answer.Index].Instruction.Kind == instruction.Void {
 			voids = append(voids, answer)
@@ -191,7 +192,7 @@ func (f *fileSubmission) send(ctx context.Context, c *client.Client, lines []bul
 		}
 		return f.note(answer)
 	})
-	if err = cmp.Or(f.noteVoids(ctx, c, lines, voids), err); errors.Is(err, context.Canceled) {
+	if err = cmp.Or(f.noteVoids(ctx, c, began, lines, voids), err); errors.Is(err, context.Canceled) {
 		return undecided("", errors.New("interrupted"))
 	}
 	return err
@@ -290,8 +291,8 @@ func (f *fileSubmission) note(answer bulk.Answer) error {
 }
 
 // noteVoids judges the VOID lines as the command void does. It comes last, since other lines may end or add cosigned trades.
-func (f *fileSubmission) noteVoids(ctx context.Context, c *client.Client, lines []bulk.Line, answers []bulk.Answer) (err error) {
-	verdicts, t := f.judgeVoids(ctx, c, lines, answers), &f.tally
+func (f *fileSubmission) noteVoids(ctx context.Context, c *client.Client, began time.Time, lines []bulk.Line, answers []bulk.Answer) (err error) {
+	verdicts, t := f.judgeVoids(ctx, c, began, lines, answers), &f.tally
 	for i, answer := range answers {
 		_, isUndone := f.undone[answer.Index]
 		if answer.Err != nil || isUndone && answer.Receipt.Instruction.Kind != instruction.Void && receiptfile.IsRefusal(answer.Receipt) { // That was kept.
@@ -318,40 +319,44 @@ func (f *fileSubmission) noteVoids(ctx context.Context, c *client.Client, lines 
 	return err
 }
 
-// judgeVoids judges many at once, since one whose ref was used may take a block.
-func (f *fileSubmission) judgeVoids(ctx context.Context, c *client.Client, lines []bulk.Line, answers []bulk.Answer) []error {
-	const atOnce = 256
-	judges, verdicts := f.judgesOf(ctx, c, lines, answers), make([]error, len(answers))
-	var judging errgroup.Group
-	judging.SetLimit(atOnce)
+// judgeVoids has a judge for each member that has sent VOID lines, since each has its own refs and its own history.
+func (f *fileSubmission) judgeVoids(ctx context.Context, c *client.Client, began time.Time, lines []bulk.Line, answers []bulk.Answer) []error {
+	bySender, verdicts := map[uint64][]int{}, make([]error, len(answers))
 	for i, answer := range answers {
-		if answer.Err == nil {
-			judging.Go(func() error {
-				ctx, cancel := context.WithTimeout(ctx, f.timeout)
-				defer cancel()
-				verdicts[i] = judges[lines[answer.Index].Instruction.Sender()].void(ctx, answer.Receipt)
-				return nil
-			})
+		if sender := lines[answer.Index].Instruction.Sender(); answer.Err == nil {
+			bySender[sender] = append(bySender[sender], i)
 		}
 	}
-	_ = judging.Wait() // Each has returned nil.
+	for _, places := range bySender {
+		signer, refs, receipts := lines[answers[places[0]].Index].Signers()[0], make([]string, len(places)), make([]*receipt.Receipt, len(places))
+		for i, place := range places {
+			refs[i], receipts[i] = lines[answers[place].Index].Instruction.Ref, answers[place].Receipt
+		}
+		joint := f.stopJoint(ctx, c, signer, began, receipts)
+		j := newJudge(ctx, f.timeout, c, signer, refs...)
+		j.meansOwnRefs = f.ownRefs
+		for i, place := range places {
+			ctx, cancel := context.WithTimeout(ctx, f.timeout)
+			verdicts[place] = j.void(ctx, receipts[i], joint[i])
+			cancel()
+		}
+	}
 	return verdicts
 }
 
-// judgesOf returns a judge for each member that has sent VOID lines, since each has its own refs and its own history.
-func (f *fileSubmission) judgesOf(ctx context.Context, c *client.Client, lines []bulk.Line, answers []bulk.Answer) map[uint64]judge {
-	refs, signers, judges := map[uint64][]string{}, map[uint64]instruction.Signer{}, map[uint64]judge{}
-	for _, answer := range answers {
-		line := &lines[answer.Index]
-		sender := line.Instruction.Sender()
-		refs[sender], signers[sender] = append(refs[sender], line.Instruction.Ref), line.Signers()[0]
+// stopJoint gives each part of a large file the whole timeout. Once that has run out for one, the rest are not tried.
+func (f *fileSubmission) stopJoint(ctx context.Context, c *client.Client, signer instruction.Signer, began time.Time, receipts []*receipt.Receipt) (answers []client.JointAnswer) {
+	const atOnce = 1 << 15
+	ctx, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	for some := range slices.Chunk(receipts, atOnce) {
+		ctx, cancel := context.WithTimeout(ctx, f.timeout)
+		if answers = append(answers, c.StopJoint(ctx, signer, began, some...)...); ctx.Err() != nil {
+			giveUp()
+		}
+		cancel()
 	}
-	for sender, signer := range signers {
-		j := newJudge(ctx, f.timeout, c, signer, refs[sender]...)
-		j.meansOwnRefs = f.ownRefs
-		judges[sender] = j
-	}
-	return judges
+	return answers
 }
 
 func (f *fileSubmission) keep(line *lineOutcome, r *receipt.Receipt) error {

@@ -72,8 +72,9 @@ func findCosigned(ctx context.Context, patience time.Duration, find tradeFinder,
 
 var errNotVoided = errors.New("not voided")
 
-// void takes the receipt of whatever has used a ref, and fails unless nothing has moved under it, and nothing will.
-func (j judge) void(ctx context.Context, r *receipt.Receipt) error {
+// void takes the receipt of whatever has used a ref, and fails unless nothing has moved under it, and nothing will. A judge reads
+// the history only once, so StopJoint must have answered for all its refs.
+func (j judge) void(ctx context.Context, r *receipt.Receipt, joint client.JointAnswer) error {
 	in := &r.Instruction
 	switch serial, isDraft := epoch.SerialOfDraft(in.Ref); {
 	case isDraft && in.Sender() == j.signer.Member:
@@ -85,14 +86,17 @@ func (j judge) void(ctx context.Context, r *receipt.Receipt) error {
 			errNotVoided, in.Kind, r.Outcome.String(), printable(in.Ref), in.Sender())
 	case in.Kind != instruction.Void && (r.Outcome != instruction.Cancelled && r.Outcome != instruction.Returned || r.MayHaveMoved()):
 		return fmt.Errorf("%w: a %v has used the ref, and is %q%s", errNotVoided, in.Kind, r.Outcome.String(), settledPart(r))
+	case joint.Err != nil:
+		return fmt.Errorf("your own ref is void, but what you may have signed together with another sender of it is not: %w", joint.Err)
 	}
-	isRuledOut, err := j.client.StopJoint(ctx, j.signer, r)
-	if err != nil {
-		return fmt.Errorf("your own ref is void, but what you may have signed together with another sender of it is not: %w", err)
+	ref := in.RefOf(j.signer.Member)
+	j.meansOwnRefs = j.meansOwnRefs || joint.IsRuledOut
+	err := j.checkNotCosigned(ref, instruction.Cancel)
+	if err == nil && joint.MayHaveEntered && !j.meansOwnRefs {
+		found, _ := j.ended() // That has succeeded.
+		err = j.client.CheckNoOperation(j.signer.Member, found[ref])
 	}
-	j.meansOwnRefs = j.meansOwnRefs || isRuledOut
-	err = j.checkNotCosigned(in.RefOf(j.signer.Member), instruction.Cancel)
-	if err == nil || errors.Is(err, client.ErrSomeAccounts) && in.Kind != instruction.Void {
+	if err == nil || errors.Is(err, client.ErrSomeAccounts) && in.Kind != instruction.Void && !joint.MayHaveEntered {
 		err = j.olderCosignatures()
 	}
 	if err != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -26,14 +27,15 @@ func newVoidCommand() *cobra.Command {
 		Long: `Use up one of your refs, so that nothing can ever settle under it: no copy that a node is holding,
 and no draft that is on its way round. After that it is safe to instruct anew under another ref.
 
-If an instruction has used the ref first, this changes nothing, and prints that instruction's receipt.
+If an instruction has used the ref first, this prints that instruction's receipt.
 The exit status is 0 only if the ref is void, or was cancelled with nothing moved, which a sweep's
 receipt can't show. It also ends an instruction that awaits approval.
 To stop a trade that is open, use cancel. For the draft of an amendment, it withdraws your approval
 of that draft, and of any earlier one.
 
 If your key has signed together with the sender's, void the sender's ref. That trade can then no
-longer enter the ledger, and this fails if it is open or has moved anything. If the ledger can't
+longer enter the ledger, unless one of your own under that ref is open or has moved anything.
+This fails if either has, or is open, or if your key may not use the ref. If the ledger can't
 rule such a trade out, your history is searched. The status is 3 if that lacks an archive or the
 time, or if part of it is withheld from your key. --own-refs leaves the search out. A network that
 began before protocol version 5 always needs it, and before that version only the sender can stop
@@ -60,6 +62,7 @@ func (v *voiding) void(command *cobra.Command) error {
 		return err
 	}
 	return v.run(command, func(ctx context.Context, c *client.Client) error {
+		began := time.Now()
 		r, err := c.VoidOwn(ctx, signer, v.ref)
 		if client.IsUndecided(err) {
 			return undecided(v.ref, fmt.Errorf("the ref may not be void, so run the same command again: %s", printable(err.Error())))
@@ -68,12 +71,16 @@ func (v *voiding) void(command *cobra.Command) error {
 		}
 		j := newJudge(ctx, v.timeout, c, signer, v.ref)
 		j.meansOwnRefs = v.ownRefs
-		verdict := j.void(ctx, r)
+		verdict := j.void(ctx, r, c.StopJoint(ctx, signer, began, r)[0])
 		if verdict != nil && !errors.Is(verdict, errNotVoided) { // To print its "cancelled" would mislead.
 			return errors.Join(verdict, saveJSON(v.receipt, r))
 		}
 		if verdict == nil && r.Outcome == instruction.NotPermitted {
-			command.PrintErrln("The ref is void. This outcome only says that you may have signed another member's instruction of that ref, and none has moved anything.")
+			known := "none has moved anything"
+			if v.ownRefs {
+				known = "with --own-refs your history was not searched for it"
+			}
+			command.PrintErrf("The ref is void. This outcome says that you may have signed another member's instruction of that ref, and %s.\n", known)
 		}
 		return errors.Join(v.show(command, c, r), verdict)
 	})

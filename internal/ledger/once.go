@@ -91,8 +91,10 @@ func (x *execution) void(p *state.Prepared) instruction.Outcome {
 
 // standInForVoid is for a Reserve: see instruction.UntilStopsJoint.
 func (x *execution) standInForVoid(p *state.Prepared, target refs.Name) instruction.Outcome {
-	if !x.users.MayUse(&p.Instruction, target.Ref, x.block.Time) {
-		return instruction.NotPermitted
+	// An approver may void a colleague's instruction that awaits approval, and may ask again once it has.
+	if !x.users.MayUse(&p.Instruction, target.Ref, x.block.Time) && !x.vetting.MayCancel(p) &&
+		!(x.users.IsApprover(&p.Instruction, x.block.Time) && x.refs.RemembersVoid(target)) {
+		return instruction.NotOpen
 	}
 	if p.Until == instruction.UntilStopsJoint {
 		x.refs.NoteVoid(target)

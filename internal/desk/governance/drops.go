@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 )
 
@@ -39,6 +40,22 @@ func (s *State) DroppedByNewKey(member uint64, old genesis.Key) []*epoch.Amendme
 		}
 		left := approvalsLeft(waiting, func(approver uint64) bool { return approver == member && sitting.Key == old })
 		return int(left) == len(waiting.Approvals) || left >= s.JudgeOf(waiting).Threshold
+	})
+}
+
+// DroppedAtOnce returns the waiting amendments that a ReplaceKey or a RevokeKey ends by itself, before the table has the new key.
+func (s *State) DroppedAtOnce(in *instruction.Instruction) []*epoch.Amendment {
+	sitting, _ := s.Base().Operator(in.By)
+	var approved []*epoch.Amendment
+	if in.Kind == instruction.RevokeKey {
+		approved = s.DroppedByNewKey(in.By, sitting.Key)
+	}
+	isOutdated := func(o epoch.Operator) bool {
+		return o.Member == in.By && o.Key != sitting.Key && o.Key != genesis.Key(in.Key)
+	}
+	return slices.DeleteFunc(slices.Clone(s.Waiting), func(waiting *epoch.Amendment) bool {
+		list, appoints := waiting.Terms.(*epoch.SetOperators)
+		return !slices.Contains(approved, waiting) && !(appoints && slices.ContainsFunc(list.Operators, isOutdated))
 	})
 }
 

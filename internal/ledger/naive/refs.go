@@ -271,10 +271,13 @@ func (n *Ledger) reserveRef(in instruction.Instruction, now int64) instruction.O
 	if in.Until <= instruction.UntilAsksJoint && target.member == in.By && rule.AVoidCoversJointSignatures.HoldsIn(n.protocol) {
 		sender := signersOf(in)[0]
 		isOwn := strings.HasPrefix(target.ref, n.users[sender].Prefix) || sender.hasMadeUp(target.ref)
-		if isOwn && in.Until == instruction.UntilStopsJoint {
+		if !isOwn && !n.mayTurnDown(in) && !(n.users[sender].Role >= instruction.Approver && n.refs.voided[in.By].has(target.ref)) {
+			return instruction.NotOpen
+		}
+		if in.Until == instruction.UntilStopsJoint {
 			n.noteVoid(target, now)
 		}
-		if !isOwn || n.mayBeJoint(target) {
+		if n.mayBeJoint(target) {
 			return instruction.NotPermitted
 		}
 		return instruction.Settled

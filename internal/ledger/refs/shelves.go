@@ -47,6 +47,11 @@ func (m *Memory) NoteVoid(name Name) {
 	}
 }
 
+// RemembersVoid reports whether NoteVoid is known to have been given the name.
+func (m *Memory) RemembersVoid(name Name) bool {
+	return m.shelves[voidedRefs].find(name.Sender).keys.has(name.Key)
+}
+
 // IsVoided reports whether NoteVoid is known to have been given the name, or may have been at some time or later.
 func (m *Memory) IsVoided(name Name, since int64) bool {
 	s := m.shelves[voidedRefs].find(name.Sender)

@@ -135,9 +135,18 @@ func (x *Run) end(w *waiter, ending instruction.Outcome) {
 	x.CreditWatcher.NoteEnding(w.Newest.Key, false)
 }
 
-// Cancel cancels the target if it awaits approval, and the key has signed it or could approve it for one that has. It
-// reports whether it did. What a root has signed, no other key may cancel, or a stolen root could put off its own revoking.
+// Cancel cancels the target if MayCancel, and reports whether it did.
 func (x *Run) Cancel(p *state.Prepared) bool {
+	may := x.MayCancel(p)
+	if may {
+		x.end(x.targetOf(p), instruction.Cancelled)
+	}
+	return may
+}
+
+// MayCancel reports whether the target awaits approval, and the key has signed it or could approve it for one that has.
+// What a root has signed, no other key may cancel, or a stolen root could put off its own revoking.
+func (x *Run) MayCancel(p *state.Prepared) bool {
 	if x.register.byRef.Len() == 0 {
 		return false
 	}
@@ -145,11 +154,7 @@ func (x *Run) Cancel(p *state.Prepared) bool {
 	mayCancel := func(s instruction.Signature) bool {
 		return s.Member == p.By && (x.isSameKey(s.KeyVersion, version) || !x.signedAsRoot(p.By, s.KeyVersion) && x.mayApprove(w, p.By, s.KeyVersion, version))
 	}
-	if w == nil || !slices.ContainsFunc(w.terms.Signatures, mayCancel) {
-		return false
-	}
-	x.end(w, instruction.Cancelled)
-	return true
+	return w != nil && slices.ContainsFunc(w.terms.Signatures, mayCancel)
 }
 
 // cancelSigned cancels what a member has signed with the keys from one version to another.

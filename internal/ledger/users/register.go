@@ -158,6 +158,12 @@ func (r *Register) MayUse(in *instruction.Instruction, ref string, now int64) bo
 	return err == nil && mayUse(in, ref, rights)
 }
 
+// IsApprover reports whether the key that has sent an instruction has the role to approve others'.
+func (r *Register) IsApprover(in *instruction.Instruction, now int64) bool {
+	rights, err := r.Rights(in.Sender(), in.Signatures[0].KeyVersion, now)
+	return err == nil && rights.Role >= instruction.Approver
+}
+
 func mayUse(in *instruction.Instruction, ref string, rights *instruction.Rights) bool {
 	return strings.HasPrefix(ref, rights.Prefix) || isMadeUpBy(&in.Signatures[0], ref)
 }

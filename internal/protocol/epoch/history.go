@@ -197,6 +197,18 @@ func (h *History) Change(hash Hash) (*Change, bool) {
 	return nil, false
 }
 
+// HasHadOperator reports whether a member is an operator in any epoch.
+func (h *History) HasHadOperator(member uint64) bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for _, entry := range h.entries {
+		if _, is := entry.epoch.Operator(member); is {
+			return true
+		}
+	}
+	return false
+}
+
 // InForceAt returns the last epoch whose handover is of a block below a height.
 func (h *History) InForceAt(height uint64) *Epoch {
 	h.mutex.Lock()

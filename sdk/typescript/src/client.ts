@@ -139,20 +139,26 @@ export class Client {
    * void reads the history. It gives that one's receipt if it is open or has moved anything, and throws Undecided if it can't tell.
    */
   async void(signer: Signer, ref: string, signal?: AbortSignal): Promise<Receipt> {
+    const beganMs = Date.now();
     const first = await this.transfer({ kind: "VOID", ref, by: signer.member }, signer, { signal }).catch((error: unknown) => {
       if (error instanceof RefUsed) return error.first;
       throw error;
     });
-    if (isAlive(first) || !await this.stopJoint(signer, ref, first, signal)) return first;
-    return await findJoint(this.feed(signer, { signal: signal ?? AbortSignal.timeout(defaultWaitMs) }), signer, ref, first) ?? first;
+    if (isAlive(first) || !await this.stopJoint(signer, ref, first, beganMs, signal)) return first;
+    const history = this.feed(signer, { signal: signal ?? AbortSignal.timeout(defaultWaitMs) });
+    return await findJoint(history, signer, ref, this.verifier.history.hasHadOperator(signer.member)) ?? first;
   }
 
-  /** stopJoint stops what a member has signed together with another sender of a ref, unless its VOID has. It says whether any may have entered. */
-  private async stopJoint(signer: Signer, ref: string, first: Receipt, signal?: AbortSignal): Promise<boolean> {
+  /** stopJoint stops what a member has signed together with another sender of a ref, and says whether any may have entered.
+   * A VOID has done both only if it is of this call: once the ledger has forgotten an earlier one, it lets later signatures in. */
+  private async stopJoint(signer: Signer, ref: string, first: Receipt, beganMs: number, signal?: AbortSignal): Promise<boolean> {
+    const { terms, signatures } = first.instruction;
+    if (terms.kind === "VOID" && signatures[0].signedAt >= beganMs && this.verifier.genesis.version >= voidCoversJointFrom) return first.file.outcome !== "cancelled";
+    await this.nodes.recentHeight(signal ?? AbortSignal.timeout(defaultWaitMs)); // An old receipt doesn't show today's version.
     if (this.verifier.history.latest.version < voidCoversJointFrom) return false;
-    if (first.instruction.terms.kind === "VOID" && this.verifier.genesis.version >= voidCoversJointFrom) return first.file.outcome !== "cancelled";
     const own = await this.newRef(signal, signer.keyVersion >= firstUser ? signer : undefined);
     const { outcome } = await this.transfer({ kind: "RESERVE", ref: own, by: signer.member, target: ref, until: untilStopsJoint }, signer, { signal });
+    if (outcome === "not open") throw new Undecided("undecided: the ref is not one that this user may use: void it with a key that may");
     if (outcome !== "settled" && outcome !== "not permitted") throw new Undecided(`undecided: the question about the ref was ${outcome}`);
     return outcome !== "settled";
   }

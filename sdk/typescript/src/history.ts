@@ -85,6 +85,11 @@ export class History {
     return this.entries.at(-1)!.table;
   }
 
+  /** hasHadOperator says whether a member is an operator in any of the tables. */
+  hasHadOperator(member: bigint): boolean {
+    return this.entries.some(({ table }) => table.operators.keys.has(member));
+  }
+
   /** The restarts that are known, oldest first. */
   get restarts(): Restart[] {
     return this.cuts.map(({ restart }) => restart);

@@ -137,6 +137,17 @@ test("on a real network that forgets refs", { timeout: 300_000 }, async (t) => {
     assert.equal((await client.void(buyer, "J-4")).file.kind, "VOID");
   });
 
+  await t.test("a repeated void asks the ledger anew", async () => {
+    const client = devnet.client();
+    await client.void(buyer, "K-1");
+    await client.void(buyer, "K-1");
+    const targets: string[] = [];
+    for await (const { outcomes } of client.feed(buyer)) {
+      for (const { receipt: { instruction: { terms } } } of outcomes) if (terms.kind === "RESERVE" && terms.target === "K-1") targets.push(terms.target);
+    }
+    assert.deepEqual(targets, ["K-1"]);
+  });
+
   await t.test("a cosigner learns from its own history that a trade was not carried out", async () => {
     const draft = await devnet.signUntil(BigInt(Date.now() - 1), trade("T-1", 1n), 1);
     await assert.rejects(devnet.client().transfer(draft, buyer), NotCarriedOut);
