@@ -15,6 +15,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api/apitest"
 	"github.com/tidewater-clearing/tidewater/internal/testkit"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
@@ -171,5 +172,20 @@ func TestAVoidPassesNoOperationThatWasSignedJointly(t *testing.T) {
 	expect("void --key 1.key --ref S-1", "", "may have signed an operation")
 	if _, err := c.Void(t.Context(), ledgertest.Signer(1, 0), "S-1"); !client.IsUndecided(err) {
 		t.Errorf("Void gives %v", err)
+	}
+}
+
+func TestARefusedTradeHidesNoOperationOfTheSameRef(t *testing.T) {
+	if openbug.Fails(t, 1825, "passes for void") {
+		return
+	}
+	chain, expect := openDesk(t)
+	expect("transfer --key 2.key --key 1.key "+smallSale+" --from 2/0 --to 1/0 --ref S-1", "short of", "refused")
+	suspension := instruction.Instruction{Kind: instruction.Suspend, By: 0, Ref: "S-1", Subject: 2}
+	if r := must.Get(clientOfChain(t, chain).Transfer(t.Context(), &suspension, ledgertest.Signer(0, 0), ledgertest.Signer(1, 0))); r.Outcome != instruction.Settled {
+		t.Fatal(r.Outcome)
+	}
+	if _, err := runLine(t.Context(), "void --key 1.key --ref S-1"); err == nil {
+		t.Error("a settled operation passes for void")
 	}
 }

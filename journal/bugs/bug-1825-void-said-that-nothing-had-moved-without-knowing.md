@@ -12,4 +12,4 @@
 
 **Test.** `TestAVoidPassesNoOperationThatWasSignedJointly`
 
-**Left.** The ledger notes refs, not instructions. An operation is still missed if the same member has also cosigned a trade under that very ref, and that has moved nothing, or if the operation is from before protocol version 5. Both were only read.
+**Open.** The ledger notes refs, not instructions. An operation is still missed if the same member has also cosigned a trade under that very ref, and that has moved nothing, or if the operation is from before protocol version 5. `TestARefusedTradeHidesNoOperationOfTheSameRef` shows the first, and the second was only read. To have every such void of an operator undecided would mend them, but would fail its ordinary voids, and all of them on an upgraded network. The cure is to give a joint signer the operation's outcome, which changes histories' hashes. That was not tried.
