@@ -1093,7 +1093,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1515](bugs/bug-1515-a-power-cut-leaves-relays-on-standbys.md) | after a power cut, validators choose their standbys, and desks reach nobody | mended |
 | [1516](bugs/bug-1516-a-slow-block-makes-twins-replace-each-other.md) | one slow block makes twins replace each other again and again | mended |
 | [1517](bugs/bug-1517-the-chain-stalls-beside-a-ready-standby.md) | the chain stalls beside a ready standby | mended |
-| [1518](bugs/bug-1518-a-false-replicated-costs-two-blocks.md) | a censor that says "replicated" costs a row two blocks | **open** |
+| [1518](bugs/bug-1518-a-false-replicated-costs-two-blocks.md) | a censor that says "replicated" costs a row two blocks | mended |
 | [1519](bugs/bug-1519-a-start-starves-on-a-full-machine.md) | a start starves on a full machine, and a starved node gives up its checkpoint | mended |
 | [1520](bugs/bug-1520-repair-has-no-bound-in-time.md) | repair had no bound in time, and a gap hid all below it | mended |
 | [1521](bugs/bug-1521-a-rolled-back-relay-proposes-twice.md) | a relay that is rolled back in a stall proposes twice, though its peers remember | mended |
@@ -1191,6 +1191,12 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1811](bugs/bug-1811-a-damaged-checkpoint-was-passed-over-in-silence.md) | a damaged checkpoint was passed over in silence | mended |
 | [1820](bugs/bug-1820-hold-refused-its-own-member-as-the-targets-sender.md) | `hold` refused one's own number as `--target-sender` | mended |
 | [1821](bugs/bug-1821-a-renewal-gave-a-cancel-and-a-void-one-ref.md) | a renewal gave a `CANCEL` and a `VOID` the same ref | mended |
+| [1822](bugs/bug-1822-a-file-of-voids-passed-a-trade-that-settled-meanwhile.md) | A file of voids passed a joint trade that settled meanwhile | mended |
+| [1823](bugs/bug-1823-a-users-void-succeeded-and-stopped-nothing.md) | A user's void succeeded and stopped nothing | mended |
+| [1824](bugs/bug-1824-a-repeated-void-went-by-the-first-ones-receipt.md) | A repeated void went by the first one's receipt | mended |
+| [1825](bugs/bug-1825-void-said-that-nothing-had-moved-without-knowing.md) | `void` said that nothing had moved without knowing | mended |
+| [1826](bugs/bug-1826-void-stopped-no-joint-trade-after-a-refusal.md) | `void` stopped no joint trade once an own instruction under the ref was refused | mended |
+| [1827](bugs/bug-1827-a-draft-that-changes-a-key-dropped-amendments-in-silence.md) | A draft that changes a key dropped amendments in silence | mended |
 | [1830](bugs/bug-1830-a-restart-gave-stake-to-a-namesake.md) | a restart's `--stake` went to every validator of that name | mended |
 | [1831](bugs/bug-1831-a-relay-took-a-barred-restart-as-it-started.md) | a halted relay took a restart by a barred operator while its ledger was opening | mended |
 | [1832](bugs/bug-1832-keep-kept-the-longer-chain.md) | `--keep` kept the longer chain, if its relay had stopped before the fork | mended |
@@ -1207,6 +1213,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1853](bugs/bug-1853-an-agent-needed-an-archive-for-its-refs.md) | without an archive the agent stopped paying once the ledger had forgotten its first refs | mended |
 | [1854](bugs/bug-1854-a-repeated-file-scanned-its-history-many-times.md) | with one relay in reach, a repeated file of open trades took minutes | mended |
 | [1855](bugs/bug-1855-serve-reordered-a-hold-and-a-release.md) | `serve` sent a hold and a release of one trade out of order | mended |
+| [1856](bugs/bug-1856-skewed-clocks-make-a-first-receipt-late.md) | with clocks at both ends of the tolerance and 30% of stake away, a few receipts are late | **open** |
+| [1910](bugs/bug-1910-a-shared-scan-raced-with-its-watcher.md) | a shared scan raced with the inquiry's watcher | mended |
 | [1920](bugs/bug-1920-a-holds-face-amount-went-unchecked.md) | a hold's face amount went unchecked if the bond's unit had never been read | mended |
 | [1921](bugs/bug-1921-a-statement-of-a-retired-table-was-taken.md) | clients took a statement of positions that a retired table had signed | mended |
 | [1922](bugs/bug-1922-a-modified-trade-stopped-failing.md) | a trade that was modified after its cut-off was listed as awaiting its date | mended |
