@@ -1194,7 +1194,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1822](bugs/bug-1822-a-file-of-voids-passed-a-trade-that-settled-meanwhile.md) | A file of voids passed a joint trade that settled meanwhile | mended |
 | [1823](bugs/bug-1823-a-users-void-succeeded-and-stopped-nothing.md) | A user's void succeeded and stopped nothing | mended |
 | [1824](bugs/bug-1824-a-repeated-void-went-by-the-first-ones-receipt.md) | A repeated void went by the first one's receipt | mended |
-| [1825](bugs/bug-1825-void-said-that-nothing-had-moved-without-knowing.md) | `void` said that nothing had moved without knowing | mended |
+| [1825](bugs/bug-1825-void-said-that-nothing-had-moved-without-knowing.md) | `void` said that nothing had moved without knowing | **open** |
 | [1826](bugs/bug-1826-void-stopped-no-joint-trade-after-a-refusal.md) | `void` stopped no joint trade once an own instruction under the ref was refused | mended |
 | [1827](bugs/bug-1827-a-draft-that-changes-a-key-dropped-amendments-in-silence.md) | A draft that changes a key dropped amendments in silence | mended |
 | [1830](bugs/bug-1830-a-restart-gave-stake-to-a-namesake.md) | a restart's `--stake` went to every validator of that name | mended |
