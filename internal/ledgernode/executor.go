@@ -301,7 +301,7 @@ func (n *Node) applied(now time.Time, final Final) {
 	if final.Height > n.final.Height+1 {
 		clear(n.executions) // The replica has started afresh from a checkpoint.
 	}
-	if n.final.Height == n.network.Origin.Height && n.config.ArchiveByStake {
+	if n.config.ArchiveByStake && (n.final.Height == n.network.Origin.Height || final.Electorate.Epoch() != n.final.Electorate.Epoch()) {
 		jobs{n}.Start(job.Job{Lane: job.Ledger, Work: n.markArchive})
 	}
 	n.movedAt, n.starved = now, false

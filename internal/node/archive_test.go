@@ -80,3 +80,15 @@ func TestALostDiskDoesNotReviveAFoundersArchiveThatHasEnded(t *testing.T) {
 		return !status.Relay && status.Condition == v1.Condition_CONDITION_HEALTHY
 	})
 }
+
+func TestAnArchiveThatBecomesAKeeperIsMarkedWithoutARestart(t *testing.T) {
+	testkit.Slow(t)
+	n := startNetworkOf(t, []uint64{100, 60}, func(p *genesis.Parameters) { p.MinimumRelays = 2 })
+	v := n.validators[1]
+	v.stop()
+	v.home.History.Archive = true
+	v.start()
+	v.await("healthy", func(status *v1.GetNetworkResponse) bool { return status.Condition == v1.Condition_CONDITION_HEALTHY })
+	n.amend(&epoch.SetStakes{Stakes: []epoch.Stake{{Validator: 1, Amount: 160}}})
+	v.await("marked", func(*v1.GetNetworkResponse) bool { return custody.IsMarked(disk.OS{}, v.home.Ledger.Data) })
+}

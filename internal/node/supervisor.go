@@ -88,11 +88,12 @@ func (s *supervisor) run(ctx context.Context) error {
 
 func (s *supervisor) awaitArchiveDuty(ctx context.Context) error {
 	for {
-		restart, next := s.duty.Tick(time.Now(), s.engine.Status().Roster.Latest)
+		status := s.engine.Status()
+		restart, next := s.duty.Tick(time.Now(), status.Roster.Latest)
 		if restart {
 			s.log.Warn("this validator's stake now makes it an archive: it will fetch every block, and its disk fills for ever")
 			return errRoleChanged
-		} else if s.duty.WasMistaken(s.engine.Status().Roster.Latest) {
+		} else if s.duty.WasMistaken(status.Roster.Latest, status.Final > s.network.Origin.Height) {
 			s.log.Info("this validator is an archive only by the founders' table, so its ledger node starts again as none")
 			return errRoleChanged
 		} else if !sleep(ctx, time.Until(next)) {

@@ -20,8 +20,16 @@ import (
 // So a caller can't find out which refs other members have used.
 var errNotShown = errors.New("ref: this node holds no final instruction under it that you are a party to; if it is old, ask one that keeps the archive")
 
+// gapOrNotShown keeps a failure to read from passing for a denial.
+func gapOrNotShown(err error) error {
+	if store.IsGap(err) {
+		return err
+	}
+	return errNotShown
+}
+
 func errIndexing() error {
-	return connect.NewError(connect.CodeUnavailable, errors.New("this node is still fetching or indexing its blocks, so it can't tell yet; ask again later, or ask another"))
+	return connect.NewError(connect.CodeUnavailable, errors.New("this node is still fetching or indexing its blocks, or its bucket fails, so it can't tell yet; ask again later, or ask another"))
 }
 
 // GetAuthorisation implements the schema.
@@ -33,8 +41,14 @@ func (s *Server) GetAuthorisation(ctx context.Context, request *v1.GetAuthorisat
 	}
 	defer release()
 	lagged := s.backend.Ledger.WantAllRefs() || s.backend.Ledger.MayMissLeaves()
-	proof, err := s.authorisationFor(token, name{request.Sender, request.Ref})
-	if err != nil && (lagged || s.backend.Ledger.MayMissLeaves()) {
+	of := name{request.Sender, request.Ref}
+	proof, err := s.authorisationFor(token, of)
+	if err != nil && !lagged && s.backend.Ledger.HasOffloaded() { // That search has passed over any failure of the bucket.
+		if err = s.backend.Ledger.FetchFromBucket(token.Member, of.keyed()); err == nil {
+			proof, err = s.authorisationFor(token, of)
+		}
+	}
+	if err != nil && (lagged || store.IsGap(err) || s.backend.Ledger.MayMissLeaves()) {
 		err = errIndexing()
 	} else if errors.Is(err, replica.ErrApprovalsUnknown) || errors.Is(err, replica.ErrUnsigned) && s.backend.Ledger.IsArchive() {
 		err = connect.NewError(connect.CodeUnavailable, fmt.Errorf("%w; ask again later, or ask another that keeps the archive", err))
@@ -57,7 +71,7 @@ func (s *Server) authorisationFor(token access.Token, of name) ([]byte, error) {
 	}
 	latest, in, err := s.receiptAt(use.Place, token.Member)
 	if err != nil || !mayRead(&in) {
-		return nil, errNotShown
+		return nil, gapOrNotShown(err)
 	}
 	proof, err := s.proveSigners(latest, &in, token.Member)
 	if errors.Is(err, store.ErrNotFound) && s.backend.Network.Genesis.Predecessor != nil {
@@ -103,7 +117,9 @@ func (s *Server) proveSigners(latest []byte, in *instruction.Instruction, caller
 		if brought {
 			keyReceipts[i], _, err = s.receiptAt(place, caller)
 		}
-		if err != nil {
+		if store.IsGap(err) {
+			return nil, err
+		} else if err != nil {
 			return nil, fmt.Errorf("this node no longer has the block that brought in member %d's key; ask one that keeps the archive", signer.Member)
 		}
 	}
@@ -132,12 +148,12 @@ func (s *Server) receiptAt(place replica.Place, caller uint64) ([]byte, instruct
 func (s *Server) inheritedAuthorisation(caller uint64, mayRead func(*instruction.Instruction) bool, of name, latest []byte) ([]byte, error) {
 	use, err := s.backend.Ledger.FindInherited(of.keyed())
 	if err != nil || !mayRead(&use.Instruction) {
-		return nil, errNotShown
+		return nil, gapOrNotShown(err)
 	}
 	if latest == nil {
 		page, head, err := s.backend.Ledger.ProveByHistory(caller, use.Height, use.Leaf)
 		if err != nil || head.Finality == nil {
-			return nil, errNotShown
+			return nil, gapOrNotShown(err)
 		}
 		latest = receipt.JoinByHistory(head.Finality.Append(nil), page)
 	}

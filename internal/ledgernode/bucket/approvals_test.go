@@ -12,7 +12,9 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/refs"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/mempool"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
 	"github.com/tidewater-clearing/tidewater/internal/storage/objects"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
@@ -67,5 +69,32 @@ func TestApprovalsInABucketAreAllFoundOrElseUnknown(t *testing.T) {
 	a.link.intercept(func(context.Context, string, string) error { return nil })
 	if got, err := a.Approvals(&approved, want.Height); err != nil || !slices.Equal(got, []replica.Place{want}) {
 		t.Errorf("it gives %v, not %v (%v)", got, want, err)
+	}
+}
+
+func TestAFailingBucketFailsTheSearchForAnyRef(t *testing.T) {
+	t.Parallel()
+	a := filled(t, new(objects.Memory), 64)
+	var used refs.Name
+	for _, b := range slices.Backward(a.blocks[:8]) {
+		for _, body := range mempool.BodiesOf(b.batches...) {
+			used = refs.NameOf(instruction.NameOf(body))
+		}
+	}
+	a.losePower()
+	a.link.intercept(func(context.Context, string, string) error { return errDown })
+	names := []refs.Name{used, refs.NameOf(used.Sender, "~never used")}
+	for _, name := range names {
+		if err := a.FetchFromBucket(1, name); !store.IsGap(err) {
+			t.Errorf("without its bucket, %q gives %v", name.Ref, err)
+		}
+	}
+	a.link.intercept(func(context.Context, string, string) error { return nil })
+	for i, name := range names {
+		must.Succeed(t, a.FetchFromBucket(uint64(2+i), name))
+	}
+	a.link.intercept(func(context.Context, string, string) error { return errDown })
+	if use := a.FindUse(used); !a.IsInBucket(use.Height) {
+		t.Errorf("what it has fetched is at %+v", use)
 	}
 }

@@ -122,14 +122,28 @@ func TestABucketCountsOnceAndItsSharersKeepNoOtherArchiveFromBeingAsked(t *testi
 func TestARelayIsMistakenForAnArchiveOnlyIfItsDirectoryWasNeverMarked(t *testing.T) {
 	for _, marked := range []bool{false, true} {
 		duty := &Duty{ByStake: true, Files: disk.NewMemory(), Directory: "ledger"}
-		if duty.Review(epochOf(9, 1)); duty.WasMistaken(epochOf(9, 1)) {
+		if duty.Review(epochOf(9, 1)); duty.WasMistaken(epochOf(9, 1), false) {
 			t.Error("a keeper is mistaken")
 		}
 		if marked {
 			must.Get(Assume(duty.Files, duty.Directory, tableOf(9, 1), 0))
 		}
-		if duty.WasMistaken(epochOf(1, 9)) == marked {
+		if duty.WasMistaken(epochOf(1, 9), true) == marked {
 			t.Errorf("with a mark: %t, it is mistaken: %t", marked, !marked)
+		}
+	}
+}
+
+func TestARemoteLedgerNodeIsMistakenForAnArchiveOnlyIfItGotNoBlockAsAKeeper(t *testing.T) {
+	for _, gotBlock := range []bool{false, true} {
+		duty := &Duty{ByStake: true, Remote: true, Files: disk.NewMemory(), Directory: "ledger"}
+		duty.Review(epochOf(9, 1))
+		if duty.Review(epochOf(9, 1)); duty.WasMistaken(epochOf(9, 1), gotBlock) {
+			t.Error("a keeper is mistaken")
+		}
+		mistaken := duty.WasMistaken(epochOf(1, 9), true)
+		if duty.Review(epochOf(1, 9)); mistaken == gotBlock || duty.IsDue(epochOf(9, 1)) == gotBlock || duty.WasMistaken(epochOf(1, 9), true) {
+			t.Errorf("with a block: %t, it is mistaken: %t, and kept: %t", gotBlock, mistaken, duty.Kept())
 		}
 	}
 }

@@ -35,14 +35,15 @@ type Duty struct {
 // founders' table, so it may have to think again.
 func (d *Duty) Review(latest *epoch.Epoch) {
 	d.restartAt = time.Time{}
-	isSure := d.Kept() && d.Remote || d.Always || HasHadBucket(d.Files, d.Directory) || d.ByStake && IsMarked(d.Files, d.Directory)
+	isSure := d.Kept() && d.Remote && !d.isUnmarked || d.Always || HasHadBucket(d.Files, d.Directory) || d.ByStake && IsMarked(d.Files, d.Directory)
 	d.kept.Store(isSure || d.ByStake && d.place(latest) >= 0)
-	d.isUnmarked = d.Kept() && !isSure && !d.Remote
+	d.isUnmarked = d.Kept() && !isSure && (!d.Remote || latest.Number == 0)
 }
 
 // WasMistaken reports whether the ledger node was started as an archive by a table that had ended before it got any block.
-func (d *Duty) WasMistaken(latest *epoch.Epoch) bool {
-	d.isUnmarked = d.isUnmarked && !IsMarked(d.Files, d.Directory)
+// A remote one's mark can't be seen, so it counts as marked once the validator has a block while it is still a keeper.
+func (d *Duty) WasMistaken(latest *epoch.Epoch, hasBlock bool) bool {
+	d.isUnmarked = d.isUnmarked && !IsMarked(d.Files, d.Directory) && !(d.Remote && hasBlock && d.place(latest) >= 0)
 	return d.isUnmarked && d.place(latest) < 0
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/refs"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/histories"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/mempool"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
@@ -55,6 +56,30 @@ func (r *Replica) RelyOn(older Older, height uint64, heads history.Heads) {
 func (r *Replica) IsInBucket(height uint64) bool {
 	older := r.older.Load()
 	return older != nil && r.network.Origin.Height < height && height <= min(older.height, r.store.Offloaded())
+}
+
+// HasOffloaded reports whether any block has been left to a bucket.
+func (r *Replica) HasOffloaded() bool { return r.store.Offloaded() > 0 }
+
+// FetchFromBucket brings what the bucket has under a ref into the caches, and fails as for a gap unless that is all of it. It asks
+// even for a ref that was never used, so that an outage, or a caller that spends its share of lookups, shows nothing of the ref.
+func (r *Replica) FetchFromBucket(caller uint64, name refs.Name) error {
+	older, offloaded := r.older.Load(), r.store.Offloaded()
+	if older == nil {
+		return store.ErrMissing
+	}
+	places, searched := older.Places(caller, name.Key)
+	if searched < offloaded {
+		return store.ErrMissing
+	}
+	for _, place := range places {
+		if place.Height <= r.network.Origin.Height {
+			continue
+		} else if _, err := r.ExcerptFor(name.Sender, place.Height, place.Index); store.IsGap(err) {
+			return err
+		}
+	}
+	return nil
 }
 
 // IsComingFromBucket reports whether it is too soon to ask peers for a gap. It never waits.
