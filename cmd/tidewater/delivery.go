@@ -49,6 +49,7 @@ var errUndecided = errors.New("no proof")
 // send submits an instruction with the keys at hand, and prints its receipt. It makes up a ref if there is none.
 func (d *delivery) send(command *cobra.Command, in instruction.Instruction, signers ...instruction.Signer) error {
 	return d.run(command, func(ctx context.Context, c *client.Client) error {
+		drops := watchDrops(ctx, c, &in)
 		var err error
 		if in.Kind != instruction.Release { // That is signed at once, so that it lifts no hold that comes while no node is in reach.
 			err = awaitRestarts(ctx, c)
@@ -77,6 +78,9 @@ func (d *delivery) send(command *cobra.Command, in instruction.Instruction, sign
 				ctx = command.Context()
 			}
 			r, err = d.follow(ctx, command, c, &in, r, signers)
+		}
+		if err == nil {
+			defer drops.report(ctx, command, r)
 		}
 		used, isUsed := errors.AsType[*client.RefUsedError](err)
 		switch {

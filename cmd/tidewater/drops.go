@@ -32,12 +32,16 @@ func (d *desk) addDropFlag(command *cobra.Command) {
 	command.Flags().BoolVar(&d.dropsAmendments, "drop-amendments", false, "go on even if a waiting amendment needs an operator's key that this takes out")
 }
 
-// checkDropped names the amendments that a command would drop, and fails unless it may.
-func (d *desk) checkDropped(command *cobra.Command, now *governance.State, dropped []*epoch.Amendment) error {
-	var names []string
-	for _, amendment := range dropped {
+func nameAmendments(now *governance.State, amendments []*epoch.Amendment) (names []string) {
+	for _, amendment := range amendments {
 		names = append(names, fmt.Sprintf("serial %d (%s)", amendment.Serial, printable(append(amendment.Describe(now.Base()), "")[0])))
 	}
+	return names
+}
+
+// checkDropped names the amendments that a command would drop, and fails unless it may.
+func (d *desk) checkDropped(command *cobra.Command, now *governance.State, dropped []*epoch.Amendment) error {
+	names := nameAmendments(now, dropped)
 	if len(names) > 0 && !d.dropsAmendments {
 		return fmt.Errorf("this would drop what waits with %s. Wait until that has started, or give --drop-amendments, and have it signed anew", strings.Join(names, ", and "))
 	}

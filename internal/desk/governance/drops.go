@@ -59,6 +59,15 @@ func (s *State) DroppedAtOnce(in *instruction.Instruction) []*epoch.Amendment {
 	})
 }
 
+// DroppedSince returns the amendments that waited in an earlier state, and are now neither under way nor in force.
+func (s *State) DroppedSince(earlier *State) []*epoch.Amendment {
+	kept := slices.Clone(s.UnderWay())
+	for _, handover := range s.history.Handovers(0, int(s.Epoch.Number)) {
+		kept = append(kept, handover.Change.Steps()...)
+	}
+	return slices.DeleteFunc(slices.Clone(earlier.Waiting), func(waited *epoch.Amendment) bool { return Contains(kept, waited) })
+}
+
 func approvalsLeft(amendment *epoch.Amendment, isStruck func(member uint64) bool) (count uint32) {
 	for _, approval := range amendment.Approvals {
 		if !isStruck(approval.Member) {
