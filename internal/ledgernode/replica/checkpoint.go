@@ -108,7 +108,8 @@ func (r *Replica) scheduleCheckpoint(e *execution, final chain.FinalBlock, repla
 	switch c := r.unsaved; {
 	case c == nil:
 	case replayed && c.height < r.scheduled+maxUnsavedIntervals*e.checkpointInterval():
-	case replayed && e.commitment.vouched.height != c.height: // If the chain stops here, it must be one that can be offered.
+	case e.commitment.vouched.height != c.height && (replayed || r.scheduled < e.commitment.vouched.height):
+		// If the chain stops here, a ledger that opens from this checkpoint must have one to offer: this, or the one before.
 	case !replayed && !r.isTurnToSave(c, final.Height, e.checkpointInterval()):
 	default:
 		r.unsaved, r.scheduled = nil, c.height

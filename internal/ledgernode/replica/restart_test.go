@@ -52,3 +52,23 @@ func TestALedgerWithOnlyItsNewestCheckpointOffersOneAfterARestart(t *testing.T) 
 		t.Error("it offers none")
 	}
 }
+
+// Bug 1813. The chain may stop at any height, and nothing but its own disk is then left to a ledger.
+func TestALedgerOffersACheckpointWhereverItsPowerIsCutAfterAReplay(t *testing.T) {
+	const saved = 2*testInterval - 1
+	leader := newWorld(t).validator()
+	links := append(leader.lead(14*testInterval+1), leader.settle())
+	for _, live := range []uint64{3 * testInterval, 13 * testInterval} {
+		for stop := live; stop <= live+testInterval; stop++ {
+			v := leader.world.validator()
+			v.follow(links[:saved])
+			must.Do(errors.Join(v.Replay(leader.past(saved+1, live)...), v.upkeep()))
+			v.follow(links[:stop])
+			before := v.Offered()
+			v.losePower()
+			if _, offered := v.Offer(); !offered || before == 0 {
+				t.Errorf("live from %d to %d, with the checkpoints %v, it offers %d, and then %d", live, stop, v.store.Checkpoints(), before, v.Offered())
+			}
+		}
+	}
+}

@@ -34,8 +34,8 @@ type view struct {
 }
 
 // keptWitnesses is how many checkpoints' witnesses are remembered. So a checkpoint that reaches the disk up to that
-// many checkpoint intervals late can still be offered to peers.
-const keptWitnesses = 8
+// many checkpoint intervals late can still be offered to peers, and so can the last one before a replay that saves none.
+const keptWitnesses = maxOpeningIntervals + 1
 
 // A witness is a final block whose summary names a checkpoint.
 type witness struct {
