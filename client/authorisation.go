@@ -4,6 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
+
+	"connectrpc.com/connect"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
@@ -15,8 +18,12 @@ import (
 // ask an archive through Connect.
 func (c *Client) Authorisation(ctx context.Context, signer instruction.Signer, sender uint64, ref string) (*receipt.Authorisation, error) {
 	return provenOrFresh(ctx, c, func(*receipt.Authorisation) bool { return true }, func(ctx context.Context) (*receipt.Authorisation, error) {
-		return firstAnswer(ctx, c, queryTimeout, func(ctx context.Context, n *Connection) (*receipt.Authorisation, error) {
+		var unsure atomic.Pointer[error] // A node that can't tell may be the only one that has the proof.
+		proof, err := firstAnswer(ctx, c, queryTimeout, func(ctx context.Context, n *Connection) (*receipt.Authorisation, error) {
 			proof, err := n.Authorisation(ctx, signer, sender, ref)
+			if connect.CodeOf(err) == connect.CodeUnavailable {
+				unsure.Store(&err)
+			}
 			if err != nil {
 				return nil, err
 			}
@@ -26,6 +33,10 @@ func (c *Client) Authorisation(ctx context.Context, signer instruction.Signer, s
 			}
 			return proof, nil
 		})
+		if failure := unsure.Load(); failure != nil && connect.CodeOf(err) == connect.CodeNotFound {
+			return nil, *failure
+		}
+		return proof, err
 	})
 }
 

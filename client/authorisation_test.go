@@ -5,8 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api/apitest"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/bubble"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
@@ -49,6 +52,24 @@ func TestACounterpartysKeyIsProvenByTheTableInForce(t *testing.T) {
 		for who, caller := range map[string]instruction.Signer{"sender": next, "counterparty": ledgertest.Signer(in.To.Member, 0)} {
 			if must.Get(c.Authorisation(testContext(t), caller, payer.Member, "T")).Epoch == 0 {
 				t.Errorf("to the %s, it rests on a retired table", who)
+			}
+		}
+	})
+}
+
+func TestARelaysDenialDoesNotHideThatTheArchiveCannotTell(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		network := startChainWithArchives(t, 2, 1)
+		for _, node := range network.Nodes {
+			node.Fail(apitest.Unsigned)
+		}
+		network.Offer(network.Transfer("fetched", 1).Encode())
+		network.Run(testInterval)
+		for range 8 { // Either may be asked last.
+			c := startClient(t, Options{Genesis: network.Genesis, Nodes: nodesOf(network)})
+			time.Sleep(time.Second)
+			if _, err := c.Authorisation(testContext(t), payer, payer.Member, "fetched"); connect.CodeOf(err) != connect.CodeUnavailable {
+				t.Error(err)
 			}
 		}
 	})

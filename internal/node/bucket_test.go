@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"filippo.io/age"
 
 	"github.com/tidewater-clearing/tidewater/client"
@@ -134,4 +135,7 @@ func TestANewArchiveAndANewObserverStartFromABucket(t *testing.T) {
 	desk := must.Get(client.New(client.Options{Genesis: n.cluster.Genesis, Nodes: n.cluster.Nodes([]int{1}), OnlyNodes: true}))
 	defer desk.Close()
 	n.settleAt(desk, n.instruction("while it is down"))
+	if _, err := desk.Authorisation(n.Context(), n.member, n.member.Member, old.Instruction.Ref); connect.CodeOf(err) != connect.CodeUnavailable {
+		t.Errorf("while the bucket is down, the old authorisation is %v", err)
+	}
 }

@@ -14,4 +14,14 @@
 
 **What is left.** If a conviction waited too, [one faulty new relay could block it](../limit-slow-new-relays.md). So it is the one exception that `Change.AwaitsNewRelays` names among the kinds that make relays, and a new kind waits by default. `governance` names a change's new relays, and says whether it waits for them, but not which of them are ready.
 
+**Tried.** We made a conviction wait, and played three runs in the overlay's simulator. The stakes were 21, 16, 16, 26, 15 and 6. The convict has 26, and the new relay with 15 never gets the ledger.
+
+| | It doesn't wait | It waits |
+|---|---|---|
+| The conviction is in force within 300 s | yes | no |
+| A transfer settles once 21 has stopped | no | yes, with the convict's votes |
+| It does once the convict has stopped too | no | no |
+
+So waiting keeps the convict in office and leaves the chain at its mercy, and the marked test still fails. We took it back.
+
 **Test.** `TestAListOfRelaysWaitsUntilItsNewRelaysHaveTheLedger`, `TestGovernanceNamesTheNewRelaysThatAChangeAwaits`. `TestTransfersAreOnTimeAfterAConvictionThoughANewRelayLacksTheLedger` is expected to fail.

@@ -12,4 +12,6 @@
 
 No block up to the base commits to that checkpoint, so a peer has nothing to check it by. The restart could name its root, but only one relay's file shows that, so that relay could give everyone other positions. To go on from a lower base would lose receipts. Neither was built.
 
+We then went for how a ledger comes to be in that state. [Bug 1813](bug-1813-no-checkpoint-to-offer-after-a-replay.md) mends two ways: a replay no longer ends in a checkpoint that is too new, and a long one no longer forgets the older one's witness. That leaves a chain's first checkpoint, a relay that was too busy to save each, and a ledger that a restart has cut back.
+
 `TestALedgerThatSkippedACheckpointOffersOneAfterARestart`. `TestALedgerWithOnlyItsNewestCheckpointOffersOneAfterARestart` is expected to fail.
