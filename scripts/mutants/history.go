@@ -123,7 +123,7 @@ var historyMutants = []mutant{
 	{"history: a listing has the name that it starts after", "internal/storage/objects/s3.go",
 		`; name > after {`, `; name >= after {`, []string{"internal/storage/objects"}},
 	{"history: a validator stays an archive by the founders' table", "internal/ledgernode/custody/duty.go",
-		` && d.Remote ||`, ` ||`, []string{"internal/ledgernode/custody"}},
+		` && d.Remote && !d.isUnmarked ||`, ` ||`, []string{"internal/ledgernode/custody"}},
 	{"history: a permit replaces any file", "cmd/tidewater/permit.go",
 		`checkReplaceable(r.out, "permit")`, `error(nil)`, []string{"cmd/tidewater"}},
 	{"history: another fork's bucket counts as whole", "internal/ledgernode/bucket/survey.go",
