@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api/apitest"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/bubble"
@@ -333,6 +334,37 @@ func TestOneNodesRestartStopsNoDeskOfASoundChain(t *testing.T) {
 			if _, err := c.Verifier().Verify(paid.Compact()); !errors.As(err, new(*receipt.UnprovenError)) {
 				t.Errorf("%s, and its receipt gives %v", name, err)
 			}
+		}
+	})
+}
+
+// Bug 1485. The table still lists the key of operator 1, which has signed the restart.
+func TestNoDeskTakesARestartThatRestsOnASuspendedOperator(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		sound, rogue := startChain(t, 4), startChain(t, 4)
+		id := rogue.Restart()
+		sound.Run(testInterval)
+		rogue.Run(testInterval)
+		operators := startClient(t, Options{Genesis: sound.Genesis, Nodes: nodesOf(sound)})
+		suspension := instruction.Instruction{Kind: instruction.Suspend, Ref: "suspension", Subject: 1}
+		suspended := must.Get(operators.Instruct(testContext(t), &suspension, ledgertest.Signer(0, 0), ledgertest.Signer(3, 0)))
+		if suspended.Outcome != instruction.Settled {
+			t.Fatalf("the suspension is %v", suspended.Outcome)
+		}
+		var wasShown atomic.Bool
+		desk := Options{Genesis: sound.Genesis, Nodes: slices.Concat(nodesOf(rogue)[:1], nodesOf(sound)[1:]), Handovers: filepath.Join(t.TempDir(), "handovers.json")}
+		desk.Warn = func(err error) { wasShown.CompareAndSwap(false, strings.Contains(err.Error(), id.String())) }
+		for range 2 { // The second starts from what the first has saved.
+			c := startClient(t, desk)
+			err := c.FetchHandovers(testContext(t))
+			if err != nil || len(c.Verifier().Restarts()) > 0 {
+				t.Fatalf("the desk has taken it: %v", err)
+			}
+			must.Get(c.Verifier().Verify(suspended.Compact()))
+			c.Close()
+		}
+		if !wasShown.Load() {
+			t.Error("no node has shown it")
 		}
 	})
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/cli"
 	"github.com/tidewater-clearing/tidewater/internal/desk/drafts"
-	"github.com/tidewater-clearing/tidewater/internal/desk/receiptfile"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
@@ -145,9 +144,7 @@ func (d *delivery) conclude(command *cobra.Command, c *client.Client, r *receipt
 }
 
 func (d *delivery) show(command *cobra.Command, c *client.Client, r *receipt.Receipt) error {
-	refused := receiptfile.Batch{}
-	d.refusals.Note(refused, r)
-	d.saveRefusals(refused)
+	d.noteRefusal(r)
 	var unprinted error
 	if d.json {
 		unprinted = cli.PrintJSON(command.OutOrStdout(), r)

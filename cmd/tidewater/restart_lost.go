@@ -22,6 +22,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/cli"
 	"github.com/tidewater-clearing/tidewater/internal/desk/receiptfile"
 	"github.com/tidewater-clearing/tidewater/internal/desk/statement"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/rule"
 	"github.com/tidewater-clearing/tidewater/internal/storage/durable"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
@@ -40,7 +42,8 @@ ref has had on the kept chain.
 
 Lost refusals, voids, holds and cancellations are listed apart, and a file is written that renews them. Submit that file
 first: otherwise a line that was refused could settle beside the one that you sent in its place. Then send the rest again
-under the same refs. Only receipts show what was stopped, so give all that you have. An export has only movements.`,
+under the same refs, once what funded it has settled again.
+Only receipts show what was stopped, so give all that you have. An export has only movements.`,
 		Example: "  tidewater restart lost --key desk.key monday.jsonl gateway/receipts movements.csv",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, paths []string) error {
@@ -63,6 +66,8 @@ under the same refs. Only receipts show what was stopped, so give all that you h
 					return err
 				}
 				r.report.noteRestarts(c.Restarts())
+				history := c.Verifier().History()
+				r.report.hasPutOff = history.PossibleLossAt(history.Latest().Number) != 0 && rule.ALossHoldsBackDueTimes.HoldsIn(history.Latest().Version)
 				last := r.report.Restarts[len(r.report.Restarts)-1]
 				if err := r.report.writeRenewal(ctx, c, signer, cmp.Or(renewalPath, fmt.Sprintf("renew-%d-%.8s.csv", signer.Member, last.ID.String()))); err != nil {
 					return err
@@ -94,7 +99,7 @@ type lossReport struct {
 	RenewalFile string         `json:"renewal_file,omitempty"`
 	Restarts    []knownRestart `json:"restarts"`
 
-	hasExport bool
+	hasExport, hasPutOff bool
 }
 
 type knownRestart struct {
@@ -219,6 +224,9 @@ func (r *lossReport) print(output io.Writer) error {
 		fmt.Fprintln(table, "An export shows no refusal, void, hold or cancellation. Only your receipts do.")
 	}
 	fmt.Fprintf(table, "If your gateway refuses its state, replay from %v.\n", r.Since)
+	if r.hasPutOff && len(r.Lost) > 0 {
+		fmt.Fprintf(table, "Trades and payouts that were open wait until %.0f minutes after the chain moved again. Send no line again before what funded it has settled, or it will be refused for good.\n", epoch.RenewalTime.Minutes())
+	}
 	if r.RenewalFile != "" {
 		fmt.Fprintf(table, "Before you send anything else, run: tidewater submit %s --exact-refs --key FILE\n", printable(r.RenewalFile))
 	}

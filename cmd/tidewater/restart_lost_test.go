@@ -1,7 +1,10 @@
 package main
 
 import (
+	"bytes"
 	"net/http"
+	"os"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -9,6 +12,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/cli/clitest"
 	"github.com/tidewater-clearing/tidewater/internal/testkit"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
 
 // restartFromBackup does some work after a backup of every ledger, and then has a restart undo it.
@@ -53,7 +57,8 @@ func TestAfterARestartWhatWasRefusedOrCancelledStaysSo(t *testing.T) {
 	listed := d.succeed("restart lost receipts" + key)
 	_, apart, _ := strings.Cut(listed, "were undone")
 	_, advice, _ := strings.Cut(listed, "run: tidewater ")
-	if !strings.Contains(apart, "INVOICE-2") || !strings.Contains(apart, "HOLD of HELD") || !strings.Contains(apart, "CANCEL of CANCELLED") {
+	if !strings.Contains(apart, "INVOICE-2") || !strings.Contains(apart, "HOLD of HELD") || !strings.Contains(apart, "CANCEL of CANCELLED") ||
+		!strings.Contains(listed, "before what funded it has settled") {
 		t.Fatal(listed)
 	}
 	d.Log(exitOf(t, d.dir, strings.Replace(advice, " --key FILE", key, 1)))
@@ -65,7 +70,7 @@ func TestAfterARestartWhatWasRefusedOrCancelledStaysSo(t *testing.T) {
 	}
 }
 
-// Bug 1488.
+// Bugs 1488 and 1837.
 func TestADeskThatKeepsNoReceiptsPaysNothingTwiceIfItSendsAllAgain(t *testing.T) {
 	d := foundDisaster(t, 250, 25, 25, 25, 25)
 	d.start(d.homes...)
@@ -80,14 +85,62 @@ func TestADeskThatKeepsNoReceiptsPaysNothingTwiceIfItSendsAllAgain(t *testing.T)
 		d.fail("pay --ref VOIDED"+terms+key, "refused")
 		d.fail("pay --ref KEPT"+terms+key, "refused: short of cash")
 	}
+	const waits = terms + " --wait-if-short --no-wait --timeout 3m" + key
+	stopOldTrades := func() {
+		d.succeed("hold --target OLD-HELD --timeout 3m" + key)
+		d.succeed("cancel --target OLD-CANCELLED" + key)
+	}
+	// Each of these fails with CANCELLED, and the desk learns of it in another way.
+	followers := []string{"BY-STATUS", "BY-SERVED-STATUS", "BY-EVENTS"}
+	clitest.WriteText(t, d.dir, "open.csv", "ref,kind,from_member,from_account,to_member,to_account,currency,amount,wait\nFILED-CANCELLED,PAY,3,1,4,1,USD,10000001.00,true\n")
 	d.fail("pay --ref KEPT --timeout 3m"+terms+key, "short of cash")
+	d.succeed("pay --ref OLD-HELD" + waits)
+	d.succeed("pay --ref OLD-CANCELLED" + waits)
 	d.restartFromBackup(func() {
 		d.succeed("void --ref VOIDED --timeout 3m" + key)
 		sendAll()
+		stopOldTrades()
+		service := startService(t, d.dir, key+" --timeout 3m")
+		d.succeed("pay --ref CANCELLED" + waits)
+		for _, ref := range followers {
+			d.succeed("pay --after CANCELLED --ref " + ref + waits)
+		}
+		d.succeed("cancel --target CANCELLED" + key)
+		isNoted := func(ref string) {
+			t.Helper()
+			if notes := must.Get(filepath.Glob(filepath.Join(d.dir, "refusals-*.log"))); !bytes.Contains(must.Get(os.ReadFile(notes[0])), []byte(`"`+ref+`"`)) {
+				t.Errorf("the desk was told that %s has ended, and has not noted it", ref)
+			}
+		}
+		isNoted("CANCELLED")
+		d.await("status BY-STATUS"+key, "a linked instruction failed")
+		isNoted("BY-STATUS")
+		service.expect("/v1/status?ref=BY-SERVED-STATUS", "", http.StatusOK, "a linked instruction failed")
+		isNoted("BY-SERVED-STATUS")
+		service.expect("/v1/events", "", http.StatusOK, "BY-EVENTS")
+		isNoted("BY-EVENTS")
+		d.succeed("submit open.csv --receipts open.jsonl" + key) // That keeps only its first step.
+		d.succeed("cancel --target FILED-CANCELLED" + key)
 	})
+	stopOldTrades()
 	d.succeed("pay --ref COVER --from 2/1 --to 3/1 --currency USD --amount 100 --key members/2.key --timeout 3m")
 	sendAll()
-	d.succeed("pay --ref RETRY" + terms + key)
+	d.fail("pay --ref CANCELLED"+waits, "refused: cancelled")
+	for _, ref := range followers {
+		d.fail("pay --after CANCELLED --ref "+ref+waits, "a void was sent in its place")
+	}
+	d.fail("submit open.csv --receipts open.jsonl"+key, "cancelled", "1 refused")
+	d.fail("pay --ref OLD-CANCELLED"+waits, "refused: cancelled")
+	d.await("status OLD-HELD"+key, "on hold")
+	d.succeed("pay --ref RETRY" + terms + key) // There is cash for only one.
+
+	// Bug 1838. No user can read a directory, so that stands for another user's file.
+	d.shell("for notes in refusals-*.log; do rm $notes && mkdir $notes; done")
+	d.succeed("hold --target OLD-HELD" + key)
+	d.succeed("cancel --ref STOP --target OLD-HELD" + key)
+	if status, output := exitOf(t, d.dir, "pay --ref TYPED"+terms+key); status != 3 || !strings.Contains(output, "Don't delete it") {
+		t.Errorf("without its notes, a payment has status %d:\n%s", status, output)
+	}
 }
 
 // Bug 1496.

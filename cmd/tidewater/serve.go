@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -22,6 +23,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/desk/book"
 	"github.com/tidewater-clearing/tidewater/internal/desk/bulk"
 	"github.com/tidewater-clearing/tidewater/internal/desk/drafts"
+	"github.com/tidewater-clearing/tidewater/internal/desk/receiptfile"
 	"github.com/tidewater-clearing/tidewater/internal/desk/service"
 	"github.com/tidewater-clearing/tidewater/internal/desk/shell"
 	"github.com/tidewater-clearing/tidewater/internal/desk/statement"
@@ -202,19 +204,31 @@ func (s *deskService) events(ctx context.Context, x *service.Exchange) (err erro
 	defer cancel()
 	silence := time.AfterFunc(s.timeout, cancel)
 	defer silence.Stop()
-	var failure error
+	var lines []outcomeLine
+	refused := receiptfile.Batch{}
+	report := func() (failure error) { // A page's refusals are on disk before the caller can read of them.
+		s.saveRefusals(refused)
+		for _, line := range lines {
+			failure = cmp.Or(failure, x.Line(line))
+		}
+		lines, refused = lines[:0], receiptfile.Batch{}
+		return failure
+	}
 	err = export.Events(ctx, s.client, s.signers[0], func(e statement.Event) {
+		if slices.ContainsFunc(s.signers, func(own instruction.Signer) bool { return own.Member == e.Instruction.Sender() }) {
+			s.refusals.Note(refused, e.Receipt)
+		}
 		fields := asObject(fieldsOf(e.Receipt))
 		for _, name := range []string{"chain_id", "block_hash", "iteration"} { // These are of use only beside the proof.
 			delete(fields, name)
 		}
-		failure = cmp.Or(failure, x.Line(outcomeLine{"outcome", e.End.Cursor(), e.Outcome.Ended(), fields, append([]statement.Movement{}, e.Movements...), e.Supply}))
+		lines = append(lines, outcomeLine{"outcome", e.End.Cursor(), e.Outcome.Ended(), fields, append([]statement.Movement{}, e.Movements...), slices.Clone(e.Supply)})
 	}, func(page *receipt.FeedPage) error {
 		silence.Stop()
 		defer silence.Reset(s.timeout)
-		return cmp.Or(failure, x.Line(markLine{"progress", page.Complete.Height, formatTime(int64(page.Complete.Time))}), x.Flush())
+		return cmp.Or(report(), x.Line(markLine{"progress", page.Complete.Height, formatTime(int64(page.Complete.Time))}), x.Flush())
 	})
-	if err != nil && ctx.Err() != nil {
+	if err = cmp.Or(err, report()); err != nil && ctx.Err() != nil {
 		return fmt.Errorf("the nodes have shown no new block for %v: ask again from your cursor", s.timeout)
 	} else if err != nil {
 		return err
@@ -235,6 +249,8 @@ func (s *deskService) status(ctx context.Context, x *service.Exchange) error {
 	status, err := s.client.Status(ctx, s.signers[0], ref)
 	if err != nil {
 		return err
+	} else if status.Receipt != nil {
+		s.noteRefusal(status.Receipt)
 	}
 	return x.Answer(struct {
 		Ref     string           `json:"ref"`

@@ -97,6 +97,7 @@ func (q *statusQuery) showInstruction(ctx context.Context, c *client.Client, ref
 		return err
 	}
 	if status.Receipt != nil {
+		q.noteRefusal(status.Receipt)
 		if r := status.Receipt; q.wait && r.Outcome.Refused() {
 			err = fmt.Errorf("refused: %v%s", r.Outcome, settledPart(r))
 		}

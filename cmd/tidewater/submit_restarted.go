@@ -24,7 +24,7 @@ type senderAndRef struct {
 	ref    string
 }
 
-const voidedInstead = "that was before the restart, and a void was sent in its place so that nothing is paid twice"
+const voidedInstead = "that was before the restart, and a void was sent in its place so that nothing is paid twice. If part of it had settled, instruct that anew"
 
 // awaitRestarts returns once the client is ready, and has every restart that is confirmed.
 func awaitRestarts(ctx context.Context, c *client.Client) error {
@@ -42,6 +42,13 @@ func (d *desk) saveRefusals(batch receiptfile.Batch) {
 	if err := d.refusals.Save(batch); err != nil {
 		d.warn(fmt.Errorf("a refusal was not noted, so void its ref yourself after any restart of the network, or give --handovers in a directory that you can write: %w", err))
 	}
+}
+
+// noteRefusal comes before a receipt is reported.
+func (d *desk) noteRefusal(r *receipt.Receipt) {
+	refused := receiptfile.Batch{}
+	d.refusals.Note(refused, r)
+	d.saveRefusals(refused)
 }
 
 // voidIfUndone is voidUndoneRefusals for one instruction. It returns nil if that may be sent.
@@ -82,7 +89,7 @@ func (f *fileSubmission) voidUndoneRefusals(verifier *receipt.Verifier, lines []
 		kept, isKnown := last[senderAndRef{in.Sender(), in.Ref}]
 		if was, isUndone, err := f.refusals.Undone(in); err != nil {
 			return nil, err
-		} else if isUndone && (!isKnown || kept.refusal != nil) {
+		} else if isUndone && kept.outcome != instruction.Settled {
 			voided[i] = was
 			lines[i].Void()
 			continue

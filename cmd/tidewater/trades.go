@@ -273,7 +273,7 @@ func awaited(calendar genesis.Calendar, member uint64, t client.OpenTrade) (text
 	case t.Step == instruction.AwaitingDate:
 		text = formatTime(due)
 		if due < time.Now().UnixMilli() {
-			text = "the next business day"
+			text = "the next business day, or the end of a restart's pause"
 		} else if calendar.IsEndOfDay(due) {
 			text = calendar.DateAt(due).String()
 		}

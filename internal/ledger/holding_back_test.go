@@ -3,12 +3,15 @@ package ledger
 import (
 	"math"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 // Bug 1496. The restart's first block is an emergency block, and the chain moves only two hours after the draft.
@@ -52,5 +55,44 @@ func TestADeclaredLossPutsOffTradesAndNoticesUntilDesksHaveHadTheirTime(t *testi
 	}
 	if run(Block{Time: end, PossibleLossAt: declaredAt}); ended["left"] != instruction.Settled || ended["sale"] != instruction.Settled || ended["held"] != 0 {
 		t.Errorf("afterwards these have ended: %v", ended)
+	}
+}
+
+// restartAt runs the first block of a restart that may have lost receipts.
+func (d *depository) restartAt(time int64) []Leaf {
+	restarted := *d.Membership().Succession().Epoch
+	restarted.Number, restarted.Restarted, restarted.Restarts = 1000, 1000, 1
+	d.now = time
+	defer d.Commit()
+	return d.Apply(Block{Time: time, Restart: &restarted, RestartTerms: &epoch.Restart{Time: uint64(time), Lost: []epoch.LostBlock{{Height: 9}}}, PossibleLossAt: time}).Leaves
+}
+
+// Bug 1839. The restart comes before Friday's cut-off, after it, and just before Monday's.
+func TestASweepMovesNothingUntilDesksHaveHadTheirTime(t *testing.T) {
+	const minute, day = 60_000, 24 * 60 * 60_000
+	for _, afterCutOff := range []int64{-10 * minute, 10 * minute, 3*day - 10*minute} {
+		d := foundDepository(t, nil, nil, func(file *genesis.File) { must.Do(file.Settlement.DvPCutOff.UnmarshalText([]byte("16:00"))) })
+		d.block(instruction.Instruction{Kind: instruction.Sweep, Ref: "W", From: accountOf(0), To: instruction.Account{Member: 2, ID: instruction.Withdrawals}, Currency: "EUR", Amount: 1})
+		leaves := d.restartAt(d.now - 1000 + 16*60*minute + afterCutOff)
+		d.now += epoch.RenewalTime.Milliseconds() - 2000
+		if later := d.block(); len(leaves)+len(later) > 0 {
+			t.Errorf("with a restart %d ms after the cut-off, the pause has %d outcomes", afterCutOff, len(leaves)+len(later))
+		}
+		d.now += 3 * day
+		if later := d.block(); len(later) != 1 || !strings.Contains(later[0], "swept") {
+			t.Errorf("with a restart %d ms after the cut-off, the next days have %v", afterCutOff, later)
+		}
+	}
+}
+
+func TestAPaymentThatIsSentAgainAtOnceIsNotRefusedForWhatARestartHasPutOff(t *testing.T) {
+	if openbug.Fails(t, 1930, "short of cash") {
+		return
+	}
+	d := foundDepository(t, nil, nil, func(*genesis.File) {})
+	d.block(payment("in", 0, 2, 500_00, instruction.Schedule{Due: d.now + 60_000}))
+	d.restartAt(d.now + 120_000)
+	if leaves := d.block(payment("on", 2, 3, 1500_00, instruction.Schedule{})); strings.Contains(leaves[0], "short") {
+		t.Error(leaves)
 	}
 }

@@ -131,7 +131,7 @@ func Describe(restart *epoch.Handover, from, next *epoch.Epoch) (lines []string)
 		}
 	}
 	if from.TrustIn(terms).OperatorsAlone && rule.ALossHoldsBackDueTimes.HoldsIn(from.Version) {
-		say("Open trades, payouts and notices are put off until %.0f minutes after the chain moves. Any that gives up before then lapses.", epoch.RenewalTime.Minutes())
+		say("Open trades, payouts and notices are put off until %.0f minutes after the chain moves. Any that gives up before then lapses, and sweeps skip their cut-offs.", epoch.RenewalTime.Minutes())
 	}
 	last, _ := from.LastBefore(terms) // next was made from it.
 	if last != from {

@@ -12,4 +12,4 @@ To wait for a third in every case would have each leaf need `install` after the 
 
 **The cost.** After a declared loss, a validator that was away with a sound record needs `install`. The link has a new report, which goes only between builds that know version 5. Leaves follow a restart after the relays, by up to 5 s and half a second for each three relays. An auditor must run `restart confirm` to get `given up`, where release 0.3 needed only the handovers. The exit status is 1 either way.
 
-`TestAValidatorThatHasNotHaltedKeepsItsFinalBlocksWhateverAPeerShowsIt`, `TestNoRelayTakesARestartThatRestsOnASuspendedOperator`, `TestASuspendedOperatorSignsNoRestartAndNoRelayInstallsOneThatItHasSigned`, `TestNoDeskTakesARestartThatRestsOnASuspendedOperator`, `TestOneNodesRestartStopsNoDeskOfASoundChain`, `TestNoLeafTakesARestartThatItsRelaysRefuse`, and `restarts.test.ts`.
+`TestAValidatorThatHasNotHaltedKeepsItsFinalBlocksWhateverAPeerShowsIt`, `TestNoRelayTakesARestartThatRestsOnASuspendedOperator`, `TestASuspendedOperatorSignsNoRestartAndNoRelayInstallsOneThatItHasSigned`, `TestNoDeskTakesARestartThatRestsOnASuspendedOperator`, `TestAVerifierCallsNoBlockGivenUpOnASuspendedOperatorsWord`, `TestOneNodesRestartStopsNoDeskOfASoundChain`, `TestNoLeafTakesARestartThatItsRelaysRefuse`, and `restarts.test.ts`.

@@ -29,7 +29,7 @@ type Refusals struct {
 	undone map[uint64]map[string]instruction.Outcome
 }
 
-// A refusal says that a ref had been used, with nothing moved, on a chain that had had some restarts.
+// A refusal says that a ref had ended unsettled, on a chain that had had some restarts.
 type refusal struct {
 	Ref      string              `json:"ref"`
 	Outcome  instruction.Outcome `json:"outcome"`
@@ -46,20 +46,26 @@ func (r *Refusals) pathOf(sender uint64) string {
 	return filepath.Join(r.directory, fmt.Sprintf("refusals-%d-%.8s.log", sender, r.verifier.History().First().ID.String()))
 }
 
-// IsRefusal reports whether a receipt has used its ref and moved nothing, as a void's does.
+// IsRefusal reports whether a receipt has ended an instruction unsettled, so that the desk may instruct it, or its rest, anew. A repo
+// that has opened is none, since its opening leg must settle again.
 func IsRefusal(r *receipt.Receipt) bool {
-	hasMoved := r.Progress.Total != instruction.Movement{} || r.Progress.Closing || r.Instruction.MayHaveSwept(r.Outcome)
-	return r.Outcome.Refused() && r.Outcome != instruction.RefUsed && !hasMoved
+	return r.Outcome.Refused() && r.Outcome != instruction.RefUsed && !r.Progress.Closing
 }
 
 // A Batch is notes that have yet to be saved, by sender.
 type Batch map[uint64][]byte
 
-// Note adds a receipt to a batch, if it is a refusal.
+// Note adds a receipt to a batch, if it is a refusal or has cancelled a trade.
 func (r *Refusals) Note(batch Batch, of *receipt.Receipt) {
-	if sender := of.Instruction.Sender(); IsRefusal(of) {
-		line, _ := json.Marshal(refusal{of.Instruction.Ref, of.Outcome, of.Height, r.verifier.Confirmed()}) // Can't fail: it is all text and numbers.
+	add := func(sender uint64, ref string, outcome instruction.Outcome) {
+		line, _ := json.Marshal(refusal{ref, outcome, of.Height, r.verifier.Confirmed()}) // Can't fail: it is all text and numbers.
 		batch[sender] = append(append(batch[sender], line...), '\n')
+	}
+	if in := &of.Instruction; IsRefusal(of) {
+		add(in.Sender(), in.Ref, of.Outcome)
+	} else if in.Kind == instruction.Cancel && of.Outcome == instruction.Settled && !in.ClosingLeg {
+		sender, ref := in.TargetName()
+		add(sender, ref, instruction.Cancelled)
 	}
 }
 
@@ -93,6 +99,9 @@ func (r *Refusals) Undone(in *instruction.Instruction) (_ instruction.Outcome, i
 	if r.undone[sender] == nil {
 		r.undone[sender], err = r.read(sender)
 	}
+	if err != nil && (in.Kind == instruction.Hold || in.Kind == instruction.Cancel) { // These pay nothing, and can't wait.
+		return 0, false, nil
+	}
 	outcome, isUndone := r.undone[sender][in.Ref]
 	return outcome, isUndone, err
 }
@@ -101,7 +110,7 @@ func (r *Refusals) read(sender uint64) (map[string]instruction.Outcome, error) {
 	undone, restarts := map[string]instruction.Outcome{}, r.verifier.Restarts()
 	text, err := os.ReadFile(r.pathOf(sender))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
+		return nil, fmt.Errorf("%w. Have that file's owner let you read it, as with chmod or setfacl. Don't delete it: it keeps what was refused before the restart from being paid twice", err)
 	}
 	for line := range bytes.Lines(text) {
 		var noted refusal

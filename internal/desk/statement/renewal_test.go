@@ -16,6 +16,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api/apitest"
 	"github.com/tidewater-clearing/tidewater/internal/testkit"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
@@ -210,6 +211,24 @@ func TestADeskThatRenewsAndSendsAllAgainEndsWithTheBooksThatItWouldHaveHad(t *te
 				h.expectSameBooks(t, seed)
 			})
 		}
+	}
+}
+
+// The desk sends its file as it is, and the trade is due by then.
+func TestAHeldTradeThatTheKeptChainLacksStaysHeldWhenAllIsSentAgain(t *testing.T) {
+	if openbug.Fails(t, 1488, "books differ") {
+		return
+	}
+	trade := delivery("T", payersAccount, payeesAccount, 1)
+	trade.Schedule = instruction.Schedule{Due: time.Now().UTC().Truncate(day).Add(-29 * day).UnixMilli(), Wait: true}
+	orders := []instruction.Instruction{trade, {Kind: instruction.Hold, Ref: "H", By: 1, Target: "T"}}
+	lost, kept, _ := forkAfter(t, orders, 0)
+	kept.renewFrom(lost, 4*time.Hour, habit{}.hasReceipt)
+	kept.sendInOrder(28*time.Hour, orders...)
+	lost.stepAt(2*day, 8)
+	kept.stepAt(2*day, 8)
+	if wrong := differences(kept.booksOf(1), lost.booksOf(1)); len(wrong) > 0 {
+		t.Errorf("the books differ: %v", wrong)
 	}
 }
 

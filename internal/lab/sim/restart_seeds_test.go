@@ -289,7 +289,7 @@ func TestNoRelayTakesARestartThatRestsOnASuspendedOperator(t *testing.T) {
 }
 
 // The table still lists the key, and a verifier knows only the table.
-func TestNoDeskTakesARestartThatRestsOnASuspendedOperator(t *testing.T) {
+func TestAVerifierCallsNoBlockGivenUpOnASuspendedOperatorsWord(t *testing.T) {
 	w, r, handovers := signedBySuspendedOperator(t)
 	r.releaseFor(5 * time.Second)
 	terms := handovers[0].Change.Restart

@@ -66,7 +66,7 @@ func (n *Ledger) followNewHours() {
 		return t.since < n.now && t.step != instruction.Unmatched && !t.isLocked() && !n.overdue(t)
 	}) {
 		if t.isSweep() {
-			t.rolledTo = n.nextSweepDay()
+			t.rolledTo = n.nextSweepDay(t)
 			continue
 		}
 		due := t.due

@@ -74,7 +74,7 @@ func (n *Ledger) withdraw(in instruction.Instruction) instruction.Outcome {
 	if !n.fits(t, false, n.limits.Open, n.limits.Unagreed) {
 		return instruction.TooManyOpen
 	}
-	t.step, t.rolledTo = instruction.Standing, n.nextSweepDay()
+	t.step, t.rolledTo = instruction.Standing, n.nextSweepDay(t)
 	n.trades = append(n.trades, t)
 	n.step(t, t.step)
 	return reported
@@ -82,10 +82,11 @@ func (n *Ledger) withdraw(in instruction.Instruction) instruction.Outcome {
 
 func (t *trade) isSweep() bool { return t.terms().Kind == instruction.Sweep }
 
-func (n *Ledger) nextSweepDay() instruction.Date {
+func (n *Ledger) nextSweepDay(t *trade) instruction.Date {
 	calendar := n.hours()
-	day := calendar.DateAt(n.now)
-	for !calendar.IsBusinessDay(day) || calendar.CutOff(day, true) <= n.now {
+	from := max(n.now, t.due)
+	day := calendar.DateAt(from)
+	for !calendar.IsBusinessDay(day) || calendar.Start(day) <= n.now && calendar.CutOff(day, true) <= from {
 		day++
 	}
 	return day
@@ -94,11 +95,11 @@ func (n *Ledger) nextSweepDay() instruction.Date {
 func (n *Ledger) sweepCash(t *trade) {
 	request := *t.terms()
 	held := n.positions[position{request.From, request.Currency}]
-	request.Amount, t.rolledTo = min(held-min(held, request.Amount), 1e18-1), n.nextSweepDay()
+	request.Amount, t.rolledTo = min(held-min(held, request.Amount), 1e18-1), n.nextSweepDay(t)
 	switch moved := (instruction.Movement{Amount: request.Amount}); {
 	case !n.isAgentOf(request):
 		n.step(t, instruction.NotPermitted)
-	case t.progress.Held != 0 || n.isOnHoliday(n.now) || n.suspended(t) || request.Amount == 0:
+	case t.progress.Held != 0 || t.due > n.now || n.isOnHoliday(n.now) || n.suspended(t) || request.Amount == 0:
 	case n.settle(request, t.cash) == instruction.Settled:
 		n.Leaves = append(n.Leaves, Leaf{string(t.terms().AppendBody(nil)), instruction.Swept, instruction.Progress{Moved: moved, Total: moved}})
 	}

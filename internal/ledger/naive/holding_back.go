@@ -36,9 +36,9 @@ func (n *Ledger) holdBack(parentTime int64) {
 		}
 	}
 	for _, t := range n.where(func(t *trade) bool {
-		return t.due < until && !t.isSweep() && !t.isLocked()
+		return t.due < until && !t.isLocked()
 	}) {
-		if t.due = until; t.step == instruction.Unmatched {
+		if t.due = until; t.step == instruction.Unmatched || t.isSweep() {
 			continue
 		}
 		if ending := n.roll(t); ending != 0 {

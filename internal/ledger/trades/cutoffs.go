@@ -134,14 +134,14 @@ func (t *trade) shownStep() instruction.Outcome {
 func (x *Run) HoldBack(until int64) {
 	var numbers []uint64
 	for t := range x.register.from(1) {
-		if t.due < until && t.kind != instruction.Sweep && !t.isLocked() {
+		if t.due < until && !t.isLocked() {
 			numbers = append(numbers, t.number)
 		}
 	}
 	for _, number := range numbers {
 		old := x.register.trade(number)
 		t := new(*old)
-		if t.due = until; t.step == instruction.Unmatched { // Its match will wait.
+		if t.due = until; t.step == instruction.Unmatched || t.kind == instruction.Sweep { // A side's match will wait, and a sweep skips its cut-offs.
 			x.replace(old, t)
 			continue
 		}

@@ -43,7 +43,7 @@ func (x *Run) number(t *trade, day instruction.Date) {
 	t.setDay(day, x.Calendar)
 }
 
-// sweep carries out a standing order at a cut-off.
+// sweep carries out a standing order at a cut-off, unless a restart has put it off until later.
 func (x *Run) sweep(old *trade) {
 	if !x.IsAgentOf(x.Members.List[old.seller.Member].ID, old.cash) {
 		x.end(old, instruction.NotPermitted)
@@ -53,7 +53,7 @@ func (x *Run) sweep(old *trade) {
 	x.roll(t) // It never lapses.
 	x.Charge(state.TryWork)
 	surplus := instruction.Movement{Amount: min(held-min(held, t.whole.Amount), instruction.MaxQuantity)}
-	if surplus.Amount == 0 || t.held != 0 || x.IsAddedHoliday(x.Now) || x.isSuspended(t) || x.Settle(new(t.exchange(surplus))) != instruction.Settled {
+	if surplus.Amount == 0 || t.held != 0 || old.due > x.Now || x.IsAddedHoliday(x.Now) || x.isSuspended(t) || x.Settle(new(t.exchange(surplus))) != instruction.Settled {
 		x.replace(old, t)
 		return
 	}
