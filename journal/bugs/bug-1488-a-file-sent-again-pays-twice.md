@@ -16,7 +16,9 @@ A desk that kept no receipts, as behind `serve`, still paid twice, since the ref
 
 For a desk with no record at all there is no fix: its two lines, and the kept chain, are the same as if both had settled and been lost, and then both must be paid. So a program that signs for itself must void from its own books.
 
-Bugs 1581 to 1585 were in the first renewal.
+Bugs 1581 to 1585 were in the first renewal, and 1837 and 1838 in the notes.
+
+**Open.** A held trade that the kept chain lacks gets only a caution, and without receipts only the manual's word. If its file is sent as it is, and it is due, it settles before its hold arrives. A void would use up the ref of a trade that is still wanted, and the commands don't add `hold` to a line that the desk wrote without it. `TestAHeldTradeThatTheKeptChainLacksStaysHeldWhenAllIsSentAgain` is marked as open. The part that had settled of a cancelled trade is likewise left to the desk, and so is an ending that no command has shown it.
 
 **Cost.** On a network that has been restarted, `submit` reads its `--receipts` once before it sends, and each program its notes. A run or a request with a refusal syncs one file. A desk that can't write there is warned.
 

@@ -18,6 +18,6 @@ A first try went only by a declared loss. But if every disk is from a backup, no
 
 Moving the due time needs no new state, and goes the way that a change of cut-offs does. An emergency block is dated just after its parent, so the first block that is dated after the draft does it too.
 
-**Cost.** A trade that was due in the outage settles 30 minutes late, on the next day if that misses its cut-off, and lapses if it gives up sooner. The pass has no budget, and first finishes any night that the base was in, so that one block may take as long as that night. Versions up to 4 keep the bug.
+**Cost.** A trade that was due in the outage settles 30 minutes late, on the next day if that misses its cut-off, and lapses if it gives up sooner. The pass has no budget, and first finishes any night that the base was in, so that one block may take as long as that night. Versions up to 4 keep the bug. The first fix missed sweeps (bug 1839), and the pause causes bug 1930.
 
 **Tests.** `TestADeskHasTimeToRenewAHoldAfterARestart` on real processes, `TestADeclaredLossPutsOffTradesAndNoticesUntilDesksHaveHadTheirTime`, and `TestTheSameHoldsOnADayThatIsHeldBackAfterADeclaredLoss`, which agrees with the plain ledger at every budget (500 days were played).
