@@ -38,6 +38,8 @@ type candidate struct {
 	// takes its turn.
 	Node
 	otherAddresses []string
+	// silences counts the times that one has been left for want of an answer, since a link last served.
+	silences int
 	// listed is the node as Options.Nodes gives it, and place is its index there. published is the node's address on
 	// the chain, if that differs from the listed address.
 	listed    Node
@@ -68,6 +70,15 @@ type candidate struct {
 	// awaitedUntil is how long a node whose handshake is slow may still turn out to be in reach. The fault may be this
 	// machine's, if that is starved.
 	awaitedUntil time.Time
+}
+
+// greetingTime is how long a new link has to begin serving. A node's next address soon gets its turn. But it may be the line that
+// is slow, so each round of silences doubles the time.
+func (n *candidate) greetingTime() time.Duration {
+	if len(n.otherAddresses) == 0 {
+		return greetingTimeout
+	}
+	return min(answerTimeout<<min(n.silences/(1+len(n.otherAddresses)), 3), greetingTimeout)
 }
 
 // drawTurn gives a node a place in the line, somewhere after the given turn. The distance is exponentially distributed,
@@ -168,6 +179,9 @@ func (c *Client) noteFailure(l *link, cause error, now time.Time) {
 	c.lastFailure = fmt.Errorf("%s: %w", node.Address, cause)
 	if !l.serving && len(node.otherAddresses) > 0 {
 		node.Address, node.otherAddresses = node.otherAddresses[0], slices.Concat(node.otherAddresses[1:], []string{node.Address})
+		if errors.Is(cause, errNoAnswer) {
+			node.silences++
+		}
 	}
 	node.failing, node.wasLeaf = true, errors.Is(cause, errLeaf)
 	wait := redialTime * time.Duration(1+slices.Index(c.candidates, node)/redialsAtOnce)

@@ -89,3 +89,11 @@ This time the simulator got twins first: `internal/lab/sim/twins.go`. Its two pr
 | Publish the standby's address in the table | It changes signed bytes |
 
 **Costs.** A standby needs its twin's cores, and up to 16 MB/s of that one's line. While others' ledger nodes are out, twins change places every 4 to 12 s. A desk that knows only a first machine which is down can't use that relay. The link has two new messages, which are used only if both builds support version 5.
+
+### Overlapping troubles
+
+The properties played one trouble at a time, so no standby was ever unfit while another relay restarted. An independent model-run test found two regressions there: bugs [1802](bugs/bug-1802-a-barred-standby-takes-over.md) and [1803](bugs/bug-1803-a-vain-try-makes-rows-late.md). A third property now plays that, and the old rule fails 13 of its 24 seeds. It also fails if a standby that hangs takes over, which the first two missed.
+
+The turns are now uneven. The twin that is tried gets 4 s, and only the other's turn is random. In 600 seeds of faults for good, that left the median and the 90% at 4.9 and 9.7 s, and the worst went from 26 to 19 s. That property now waits only until one machine that stays has the final block, so the others may lag.
+
+A try is still made without evidence: [bug 1807](bugs/bug-1807-a-try-has-no-evidence.md).

@@ -29,8 +29,7 @@ type deskPassage struct {
 
 func newDeskPassage(ctx context.Context, listener net.Listener) *deskPassage {
 	ctx, hangUp := context.WithCancel(ctx)
-	// Each call takes two descriptors.
-	return &deskPassage{Listener: listener, ctx: ctx, hangUp: hangUp, places: gate.NewPlaces(api.ConnectionRoom() / 4)}
+	return &deskPassage{Listener: listener, ctx: ctx, hangUp: hangUp, places: gate.NewPlaces(api.RoomForCalls(2))}
 }
 
 // notice takes what concerns it of the validator's notices.
@@ -70,7 +69,13 @@ func (p *deskPassage) carry(caller net.Conn, to string, place *gate.Place) {
 	defer context.AfterFunc(p.ctx, func() { twin.Close() })()
 	go func() {
 		defer twin.Close()
-		_, _ = io.Copy(twin, caller) // However either direction ends, so does the call.
+		pour(twin, caller)
 	}()
-	_, _ = io.Copy(caller, twin)
+	pour(caller, twin)
+}
+
+// pour copies one direction of a call until that ends, however it does. It hides the sockets from io, which would splice them
+// through a pipe, and so hold two more descriptors.
+func pour(to io.Writer, from io.Reader) {
+	_, _ = io.CopyBuffer(struct{ io.Writer }{to}, struct{ io.Reader }{from}, make([]byte, 16<<10))
 }

@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"context"
+	"io"
 	"net"
 	"net/http"
 	"path/filepath"
@@ -20,6 +21,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/testkit"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 // isConfirmedInTime gives a transfer the 10 s that are promised.
@@ -164,5 +166,74 @@ func TestAStandbyThatIsReadySaysThatItIsHealthy(t *testing.T) {
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
 		t.Errorf("a ready standby answers %s", response.Status)
+	}
+}
+
+// Bug 1562. The standby has an empty disk, and at first can fetch nothing.
+func TestAStandbysMetricsHaveAFinalHeightOnlyOnceItHasCaughtUp(t *testing.T) {
+	testkit.Slow(t)
+	n := startNetwork(t, 1)
+	v, cut := n.validators[0], new(ledgerCut)
+	v.stop()
+	standby := v.addStandby(v.moveLedgerNode())
+	standby.stop()
+	free := must.Get(net.Listen("tcp", "127.0.0.1:0"))
+	standby.home.Ledger.Admin = free.Addr().String()
+	n.check(free.Close())
+	v.start()
+	n.transfer("before")
+	cut.Store(true)
+	standby.rewire = func(wiring *node.Wiring) { wiring.Tap = cut }
+	standby.run(node.ServeLedgerNodes)
+	awaitPage := func(metric string) (page string) {
+		for began := time.Now(); !strings.Contains(page, "\ntidewater_"+metric+" "); time.Sleep(50 * time.Millisecond) {
+			if time.Since(began) > patience {
+				t.Fatal("it never gives", metric)
+			}
+			if response, err := http.Get("http://" + standby.home.Ledger.Admin + "/metrics"); err == nil {
+				read, _ := io.ReadAll(response.Body)
+				response.Body.Close()
+				page = string(read)
+			}
+		}
+		return page
+	}
+	if strings.Contains(awaitPage("pending_batches"), "\ntidewater_final_height ") {
+		t.Error("it gives a height that may have fallen")
+	}
+	cut.Store(false)
+	awaitPage("final_height")
+}
+
+// The first machine takes calls only at an address that the desk doesn't have.
+func TestADeskThatCannotReachTheActiveFirstMachineIsServedByTheStandby(t *testing.T) {
+	testkit.Slow(t)
+	if openbug.Fails(t, 1806, "no receipt comes") {
+		return
+	}
+	n := startNetwork(t, 1)
+	v := n.validators[0]
+	v.stop()
+	first := v.moveLedgerNode()
+	standby := v.addStandby(first)
+	standby.stop()
+	v.start()
+	n.transfer("before")
+	for first.stop(); v.metric("ledger_node_linked") != "0"; {
+		time.Sleep(50 * time.Millisecond)
+	}
+	free := must.Get(net.Listen("tcp", "127.0.0.1:0"))
+	first.home.Listen.API, standby.home.Listen.API = "127.0.0.1:0", free.Addr().String()
+	n.check(free.Close())
+	first.run(node.ServeLedgerNodes)
+	v.awaitMetric("ledger_node_linked")
+	standby.run(node.ServeLedgerNodes)
+	v.awaitStandby()
+	known := devnet.Network{Genesis: n.cluster.Genesis, Addresses: slices.Clone(n.cluster.Addresses)}
+	known.Addresses[0].Standby = "https://" + standby.home.Listen.API
+	n.client = must.Get(client.New(client.Options{Genesis: known.Genesis, Nodes: known.Nodes([]int{0})}))
+	defer n.client.Close()
+	if !n.isConfirmedInTime("at the standby") {
+		t.Error("no receipt comes")
 	}
 }

@@ -10,4 +10,4 @@
 
 **Cost.** A node that starts with an alarm gives none.
 
-**Tests.** `TestAStandbysFinalHeightDoesNotFallWhenItLosesItsDisk`, `TestAStandbyGivesNoHeightUntilItHasCaughtUpOnAnEmptyDisk`
+**Tests.** `TestAStandbysFinalHeightDoesNotFallWhenItLosesItsDisk`, `TestAStandbyGivesNoHeightUntilItHasCaughtUpOnAnEmptyDisk`, `TestAStandbysMetricsHaveAFinalHeightOnlyOnceItHasCaughtUp`

@@ -87,12 +87,13 @@ func (s *twinScene) finish(limit time.Duration) {
 	s.run(100 * time.Millisecond)
 }
 
-// haveAllTheChain reports whether both ledger nodes of each validator that runs have the newest final block.
-func (s *twinScene) haveAllTheChain() bool {
-	return !slices.ContainsFunc(s.machines, func(m *machine) bool {
+// hasCopyBeside reports whether a ledger node that runs, and is on none of these machines, has the newest final block.
+func (s *twinScene) hasCopyBeside(doomed map[*machine]machineFault) bool {
+	return slices.ContainsFunc(s.machines, func(m *machine) bool {
 		return m != s.away && slices.ContainsFunc(m.ledgerMachines, func(host *machine) bool {
+			_, isDoomed := doomed[host]
 			p := host.ledgerNode
-			return p == nil || p.paused || p.lanes[job.Ledger].stuck || p.ledger.Status().Final.Height < s.judge.highest
+			return !isDoomed && p != nil && p.ledger.Status().Final.Height >= s.judge.highest
 		})
 	})
 }
@@ -231,12 +232,22 @@ func TestADeskGetsItsReceiptIfEitherTwinOfEachRelayCanWork(t *testing.T) {
 			s.passingTrouble()
 			s.run(s.upTo(20 * time.Second))
 		}
-		if !s.runUntil(recoverWithin, s.haveAllTheChain) { // A twin can't work if only machines that are gone have a final block.
-			return 0, fmt.Errorf("seed %d: some twin has not caught up: %v", seed, s.failure)
-		}
+		doomed := map[*machine]machineFault{}
 		for _, m := range s.machines {
 			if s.draw.IntN(4) > 0 {
-				s.strike(m, s.draw.IntN(4)/3, pick(s.draw, machineFaults...), time.Hour)
+				host := m.ledgerMachines[s.draw.IntN(4)/3]
+				doomed[host] = pick(s.draw, machineFaults...)
+			}
+		}
+		// No twin can work if only machines that are gone have a final block. All others may lag.
+		if !s.runUntil(recoverWithin, func() bool { return s.hasCopyBeside(doomed) }) {
+			return 0, fmt.Errorf("seed %d: no twin that stays has caught up: %v", seed, s.failure)
+		}
+		for _, m := range s.machines {
+			for which, host := range m.ledgerMachines {
+				if fault, isDoomed := doomed[host]; isDoomed {
+					s.strike(m, which, fault, time.Hour)
+				}
 			}
 		}
 		s.run(15 * time.Second)

@@ -12,20 +12,23 @@ import (
 // The active one gives way only when it is of no use:
 //
 //	silent    its loop has said nothing, though that answers during any block
+//	barred    its build may not vouch, and the standby's may
 //	outdone   the standby has finished work that it has not
 //	cut off   it reaches too few peers, though its validator does
 //	stuck     it has got nowhere for as long as a transfer may wait, and nothing shows why
 //
 // The last two are tries, since only being active can show whether a machine reaches its peers: two standbys may need each
-// other. So their waits grow. With no standby, one that hangs for long loses its link, and so starts afresh. See journal/twins.md.
+// other. So their waits grow. With no standby, or one that may not vouch, one that hangs for long loses its link, and so starts
+// afresh. See journal/twins.md.
 
 // Waits are counted in reviews, so a time in which the validator itself was frozen counts against nobody.
 const (
 	// longestSilence (3 s) is for how many reviews the active one may be silent or outdone. It gets twice that beside a
 	// standby that is far behind.
 	longestSilence = 12
-	// longestCut (2 s) is the same for being cut off, once it has had firstLinks (4 s) to make its calls. After a try that
-	// has not helped, up to longestRetry (8 s) is added at random, or relays that need each other would keep changing in step.
+	// longestCut (2 s) is the same for being cut off, once it has had firstLinks (4 s) to make its calls. A standby that is
+	// tried gets no more, since the fault may be its own, and the peers only restarting. If it doesn't help, the other's next
+	// turn is up to longestRetry (8 s) longer, at random, or relays that need each other would keep changing in step.
 	longestCut, firstLinks, longestRetry = 8, 16, 32
 	// triesKept (10 s) is for how long the active one must be in touch before that is forgotten.
 	triesKept = 40
@@ -79,17 +82,24 @@ type look struct {
 	// isInTouch says that the validator has links to as many relays as its ledger node needs.
 	isInTouch bool
 	ratified  uint64
+	// isActiveBarred and isStandbyBarred say that its build may not vouch.
+	isActiveBarred, isStandbyBarred bool
 }
 
 func (l look) isStandbyWithin(lag time.Duration) bool {
 	return l.standby.isOpen() && l.active.finalAt.Sub(l.standby.finalAt) <= lag
 }
 
-// mayTry reports whether the active one's peers are to be tried from the other machine. The fault may be theirs, so desks must be able
-// to follow, and twins of release 0.3 pass none on.
-func (l look) mayTry() bool {
-	return l.isInTouch && l.standby.isOpen() && (l.active.Unpublished || l.active.sharesWork() && l.standby.sharesWork())
+// mayTry reports whether the active one's peers are to be tried from the other machine.
+func (l look) mayTry() bool { return l.isInTouch && l.canDesksFollow() }
+
+// canDesksFollow reports whether desks would reach the standby if it took over. Twins of release 0.3 pass none on.
+func (l look) canDesksFollow() bool {
+	return l.standby.isOpen() && (l.active.Unpublished || l.active.sharesWork() && l.standby.sharesWork())
 }
+
+// isStandbyUseless reports whether only the active one may vouch.
+func (l look) isStandbyUseless() bool { return l.isStandbyBarred && !l.isActiveBarred }
 
 // A referee decides when the standby takes over.
 type referee struct {
@@ -101,6 +111,8 @@ type referee struct {
 	labour int
 	// extraCut is what is added to longestCut, and inTouchFor counts the reviews since the active one was last cut off.
 	extraCut, inTouchFor int
+	// isOnTrial says that the active one is being tried, and has done no better yet. triesNext says so of its successor.
+	isOnTrial, triesNext bool
 	// tries counts the takeovers that nothing bore out, of ledger nodes that had got no further than triedAt.
 	tries   int
 	triedAt uint64
@@ -121,21 +133,33 @@ func (r *referee) review(l look) (reason string) {
 		silence <<= doublings
 	}
 	switch {
-	case !l.standby.isOpen() && active.hungFor >= longestHang<<doublings:
+	case (!l.standby.isOpen() || l.isStandbyUseless()) && active.hungFor >= longestHang<<doublings:
 		reason = r.try(active, "hung")
+	case l.isStandbyUseless():
 	case l.standbyOwes:
 	case active.silentFor >= silence:
 		if reason = "silent"; !active.sharesWork() {
 			r.try(active, reason)
 		}
+	case l.isActiveBarred && !l.isStandbyBarred && l.canDesksFollow() && l.isStandbyWithin(readyLag):
+		reason = "barred"
 	case r.leadFor >= outdone, active.outdoneFor >= outdone:
 		reason = "outdone"
 	case active.cutFor >= longestCut+r.extraCut && active.dialsFor >= firstLinks+r.extraCut && active.copiesFor == 0:
-		reason, r.extraCut = "cut off", r.random.IntN(longestRetry)
+		reason = "cut off"
+		r.passTurn()
 	case active.stuckFor >= longestStuck<<doublings:
 		reason = r.try(active, "stuck")
+		r.passTurn()
 	}
 	return reason
+}
+
+// passTurn sets how long the next active one may be cut off: the shortest time for a standby that is tried, and more for the other.
+func (r *referee) passTurn() {
+	if r.extraCut, r.triesNext = 0, !r.isOnTrial; r.isOnTrial {
+		r.extraCut = r.random.IntN(longestRetry)
+	}
 }
 
 // try notes a change that nothing bears out. Its successor may get a height further, and meet the same slow block.
@@ -165,6 +189,7 @@ func (r *referee) count(l look) {
 	if r.inTouchFor = counted(r.inTouchFor, !isCutOff); r.inTouchFor >= triesKept {
 		r.extraCut = 0
 	}
+	r.isOnTrial = r.isOnTrial && r.inTouchFor < longestCut
 	r.leadFor = counted(r.leadFor, l.standby.isOpen() && active.executed < r.lead)
 	if r.leadFor == 0 && l.standby.isOpen() {
 		r.lead = min(l.standby.executed, l.ratified)
@@ -174,6 +199,7 @@ func (r *referee) count(l look) {
 // begin starts the counts afresh for a ledger node that has become the active one.
 func (r *referee) begin(active *Twin) {
 	r.lead, r.leadFor, r.labour, r.inTouchFor = 0, 0, 0, 0
+	r.isOnTrial, r.triesNext = r.triesNext, false
 	active.conduct = conduct{finalAt: active.finalAt, executed: active.executed}
 }
 

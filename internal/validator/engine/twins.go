@@ -263,6 +263,7 @@ func (t *Twins) review(now time.Time) {
 	}
 	seen := look{active: t.active, standby: t.standby, activeOwes: t.seats.Ping(), standbyOwes: !t.pingStandby()}
 	seen.ratified, seen.isInTouch = t.seats.outlook(now)
+	seen.isActiveBarred, seen.isStandbyBarred = t.seats.bars(t.active.build), t.standby != nil && t.seats.bars(t.standby.build)
 	if reason := t.referee.review(seen); reason != "" {
 		t.log.Warn("the active ledger node must give way", "at", t.active.Name, "since_it_is", reason)
 		t.Leave(now, t.active)

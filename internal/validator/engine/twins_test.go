@@ -36,7 +36,7 @@ type testTwins struct {
 func (t *testTwins) repeatStanding()                                         {}
 func (t *testTwins) outlook(time.Time) (uint64, bool)                        { return 1000, !t.isOutOfTouch }
 func (t *testTwins) vouchesAlone() bool                                      { return t.isAlone }
-func (t *testTwins) bars(epoch.Build) bool                                   { return false }
+func (t *testTwins) bars(build epoch.Build) bool                             { return build.Name == "barred" }
 func (t *testTwins) proposedRelays() stake.Set                               { return t.proposed }
 func (t *testTwins) isRelay() bool                                           { return !t.isLeaf }
 func (t *testTwins) attach(_ time.Time, to LedgerLink)                       { t.attached = to.(namedLink).name }
@@ -342,5 +342,42 @@ func TestARelayThatVouchesAloneWaitsALittleForItsStandbysCopy(t *testing.T) {
 	pair.twins.Hear(pair.now, pair.first, link.Verdict{Candidate: chain.Hash{2}, Fit: true})
 	if pair.play(longestCopy * reviewGap); len(pair.heard) != 1 {
 		t.Error("it waits for long")
+	}
+}
+
+func TestAStandbyThatIsTriedInVainHasOnlyTheShortestTurn(t *testing.T) {
+	pair, cut := sharingAt(10, 10), link.Pulse{Lacks: true, HearsNobody: true}
+	for turn := range 20 {
+		last := pair.twins.active
+		if got := pair.lasts(cut); turn%2 == 1 && got != firstLinks*reviewGap {
+			t.Fatalf("turn %d lasts %v", turn, got)
+		}
+		afresh := &Twin{LedgerLink: last.LedgerLink, Version: last.Version}
+		pair.twins.Join(pair.now, afresh)
+		pair.twins.Hear(pair.now, afresh, progress(10, true), link.Listening{Address: "afresh:1"})
+		pair.twins.Hear(pair.now, pair.twins.active, progress(10, true))
+	}
+}
+
+func TestATwinThatMayNotVouchIsNeverPreferred(t *testing.T) {
+	barred, cut := link.Build{Build: epoch.Build{Name: "barred"}}, link.Pulse{Lacks: true, HearsNobody: true}
+	for name, c := range map[string]struct {
+		first, second bool
+		pulse         link.Pulse
+		want          time.Duration
+	}{
+		"the standby": {second: true, pulse: cut, want: time.Hour},
+		"the active":  {first: true, want: reviewGap},
+		"both":        {first: true, second: true, want: time.Hour},
+	} {
+		pair := sharingAt(10, 10)
+		for twin, isBarred := range map[*Twin]bool{pair.first: c.first, pair.second: c.second} {
+			if isBarred {
+				pair.twins.Hear(pair.now, twin, barred)
+			}
+		}
+		if got := pair.lasts(c.pulse); got != c.want {
+			t.Errorf("if %s may not, the active one lasts %v", name, got)
+		}
 	}
 }
