@@ -1,6 +1,8 @@
 package client
 
 import (
+	"cmp"
+	"math"
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -9,14 +11,15 @@ import (
 
 // An envelope has one time, which is that of its last instruction. But with a later time than its own, a release could lift a
 // hold that came while it waited here. So a gathering that has waited long is sealed in parts. Those may arrive in any order,
-// so all that is about one trade stays in one part, which is the earliest.
+// so all that is about one trade stays in one part. But if the ledger goes by the times of holds, one that follows a release
+// begins another: it needs its own time, and whichever of the two comes first, the trade ends on hold.
 
 // releaseSlack is how much later than its submission a release may be dated, in milliseconds. Only a stall or a backlog
 // gathers for longer.
 const releaseSlack = 1000
 
 // dateReleases gives an earlier time to those of a gathering's drafts that need one.
-func dateReleases(items []*item) {
+func dateReleases(items []*item, holdsAreDated bool) {
 	for rest := items; ; {
 		count := untilAReleaseIsPostdated(rest)
 		if count == len(rest) {
@@ -32,15 +35,42 @@ func dateReleases(items []*item) {
 	if !slices.ContainsFunc(items, func(it *item) bool { return it.class.asOf != items[0].class.asOf }) {
 		return
 	}
-	earliest := map[footprint.Key]int64{}
+	var parts []*part
+	newest := map[footprint.Key]*part{}
 	for _, it := range items {
-		if at := earliest[it.subject]; it.class.asOf != 0 && (at == 0 || it.class.asOf < at) {
-			earliest[it.subject] = it.class.asOf
+		p, kind := newest[it.subject], it.draft.Kind
+		if p == nil || holdsAreDated && kind == instruction.Hold && p.hasRelease && !p.hasOther {
+			p = &part{}
+			parts, newest[it.subject] = append(parts, p), p
+		}
+		p.add(it)
+	}
+	for _, p := range parts {
+		for _, it := range p.items {
+			it.class.asOf = p.time % math.MaxInt64
 		}
 	}
-	for _, it := range items {
-		it.class.asOf = earliest[it.subject]
+}
+
+// A part is what must share an envelope. It has its first release's time, or else its last instruction's. The largest time
+// stands for that of the gathering.
+type part struct {
+	items []*item
+	time  int64
+	// hasOther says that it has the trade itself, or a request that no hold may pass.
+	hasRelease, hasOther bool
+}
+
+func (p *part) add(it *item) {
+	switch at, isRelease := cmp.Or(it.class.asOf, math.MaxInt64), it.draft.Kind == instruction.Release; {
+	case isRelease && p.hasRelease:
+		p.time = min(p.time, at)
+	case isRelease:
+		p.time, p.hasRelease = at, true
+	case !p.hasRelease:
+		p.time = max(p.time, at)
 	}
+	p.items, p.hasOther = append(p.items, it), p.hasOther || it.draft.Kind != instruction.Release && it.draft.Kind != instruction.Hold
 }
 
 // untilAReleaseIsPostdated returns how many of the items may have the time of the last of them.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
@@ -105,8 +106,10 @@ func (l pagedListing[Row]) agreed(ctx context.Context, c *Client) (page[Row], st
 		// the place of one that fails again.
 		askTheRest := func(token []byte) {
 			if try > 1 {
-				links, _ := c.working(later)
-				askAll(links, func(n *Connection) (page[Row], error) { return l.ask(later, n, token) })
+				ctx, cancel := context.WithTimeout(later, listingTimeout)
+				time.AfterFunc(listingTimeout, cancel) // The calls may outlast this one.
+				links, _ := c.working(ctx)
+				askAll(links, func(n *Connection) (page[Row], error) { return l.ask(ctx, n, token) })
 			}
 		}
 		askTheRest(nil)
@@ -120,7 +123,9 @@ func (l pagedListing[Row]) agreed(ctx context.Context, c *Client) (page[Row], st
 		all, err := readOn(first.answer, func(token []byte, rows int) (page[Row], error) {
 			progress(rows)
 			askTheRest(token)
-			found, err := agreedOnce(later, c, func(ctx context.Context, n *Connection) (page[Row], error) { return l.ask(ctx, n, token) },
+			ctx, cancel := context.WithTimeout(later, listingTimeout)
+			defer cancel()
+			found, err := agreedOnce(ctx, c, func(ctx context.Context, n *Connection) (page[Row], error) { return l.ask(ctx, n, token) },
 				func(a, b page[Row]) bool { return a.height == b.height && a.equals(b) })
 			return found.answer, err
 		})

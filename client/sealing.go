@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/rule"
 )
 
 // An envelope is sent again as it is, but for its dispatch, since relays know a copy by its bytes.
@@ -112,7 +113,7 @@ func (c *Client) seal(items []*item) (sealed []*item, answers []answer) {
 	if len(items) == 0 || items[0].envelope != nil {
 		return items, answers
 	}
-	dateReleases(items)
+	dateReleases(items, rule.NoReleaseLiftsALaterHold.HoldsIn(c.ProtocolVersion()))
 	return c.sealByClass(items, make([]*item, 0, len(items)), answers)
 }
 

@@ -3,6 +3,8 @@ package client
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -130,12 +132,23 @@ func TestWhatIsGatheredAboutOneTradeSharesAnEnvelopeAndPostdatesNoRelease(t *tes
 			}
 			now = now.Add(time.Duration(random.IntN(900)) * time.Millisecond)
 		}
-		sealed, _ := c.seal(c.gatherings[platform{sender: 1}].items)
-		last := map[string]*item{}
+		items := c.gatherings[platform{sender: 1}].items
+		dateReleases(items, seed%2 == 0)
+		inEnvelopes, _ := c.sealByClass(items, nil, nil)
+		sealed := slices.SortedFunc(slices.Values(inEnvelopes), func(a, b *item) int { return strings.Compare(a.instruction().Ref, b.instruction().Ref) })
+		last, hasOther := map[string]*item{}, map[string]bool{}
 		for _, it := range sealed {
 			in := it.instruction()
-			if before := last[in.Target]; before != nil && (before.envelope != it.envelope || before.instruction().Ref > in.Ref) {
-				t.Fatalf("seed %d: %s may pass an earlier request about %s", seed, in.Ref, in.Target)
+			before, staysTogether := last[in.Target], hasOther[in.Target] || seed%2 != 0
+			if hasOther[in.Target] = staysTogether || in.Kind == instruction.Cancel; before != nil && before.envelope != it.envelope {
+				if in.Kind != instruction.Hold || staysTogether {
+					t.Fatalf("seed %d: %s may pass an earlier request about %s", seed, in.Ref, in.Target)
+				}
+			} else if before != nil && slices.Index(inEnvelopes, before) > slices.Index(inEnvelopes, it) {
+				t.Fatalf("seed %d: %s has passed an earlier request about %s", seed, in.Ref, in.Target)
+			}
+			if in.Kind == instruction.Hold && !staysTogether && in.SignedAt() < given[in.Ref] {
+				t.Fatalf("seed %d: the hold %s is signed %d ms early", seed, in.Ref, given[in.Ref]-in.SignedAt())
 			}
 			if last[in.Target] = it; in.Kind == instruction.Release && in.SignedAt() > given[in.Ref]+releaseSlack {
 				t.Fatalf("seed %d: %s is signed %d ms late", seed, in.Ref, in.SignedAt()-given[in.Ref])

@@ -322,3 +322,25 @@ func TestALongListingOutlastsItsContextAndALiarInItsMidst(t *testing.T) {
 		}
 	})
 }
+
+// Bug 1857.
+func TestALongListingEndsOnceItsNodesHaveGone(t *testing.T) {
+	testkit.Slow(t)
+	bubble.Run(t, func(t *testing.T) {
+		chain := startPaid(t, 4)
+		c := warmClient(t, chain, []Node{startLiar(t, chain, 0, slowList(10, false)), startLiar(t, chain, 1, slowList(10, false))})
+		until, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		cutOff := func(int) { // No node works, and none is called again.
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			for _, l := range slices.Clone(c.links) {
+				c.drop(l, errors.New("cut off"), c.now())
+			}
+			c.candidates = nil
+		}
+		if _, err := c.Positions(WithLongListings(testContext(t), LongListings{Until: until, Progress: cutOff}), payer); err == nil || until.Err() != nil {
+			t.Errorf("it ends with %v, and its caller's patience with %v", err, until.Err())
+		}
+	})
+}

@@ -28,8 +28,9 @@ func (l *Ledger) ListHolders(listing Listing, asset string) (Page[Holding], erro
 			return Page[Holding]{at.Height, items, l.finish(at, &bookmark{number: number})}, nil
 		}
 		sum := Holding{Account: instruction.Account{Member: at.Members.List[number].ID}, Asset: asset}
+		positions := 0
 		for entries := range l.readsOf(room, at, sum.Account.Member, everyPosition, listing.Limit) {
-			reads++
+			positions += len(entries)
 			for _, held := range entries {
 				if held.Asset != index {
 					continue
@@ -39,6 +40,7 @@ func (l *Ledger) ListHolders(listing Listing, asset string) (Page[Holding], erro
 				}
 			}
 		}
+		reads += max(1, (positions+listing.Limit-1)/listing.Limit) // The real count depends on later blocks, and every node must end the page alike.
 		if sum.Quantity > 0 {
 			items = append(items, sum)
 		}

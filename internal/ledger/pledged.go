@@ -29,11 +29,14 @@ func (l *Ledger) ListPledged(listing Listing) (Page[Holding], error) {
 		}
 		owner := at.Members.List[account.Member].ID
 		names, _, _ := l.accountsAt(at, owner, "")
-		entries, read := l.entriesAt(l.locked, room, at, owner, wanted, listing.Limit-len(items))
-		if items, start = append(items, holdings(owner, entries, &names, at.Assets)...), (bookmark{}); read != wanted {
-			next = &bookmark{from: read.End, number: key[0]}
-			break
+		// Where one read ends depends on later blocks, and every node must end the page alike.
+		for entries := range l.readsOf(room, at, owner, wanted, listing.Limit) {
+			fitting := min(len(entries), listing.Limit-len(items))
+			if items = append(items, holdings(owner, entries[:fitting], &names, at.Assets)...); fitting < len(entries) {
+				return Page[Holding]{at.Height, items, l.finish(at, &bookmark{from: entries[fitting].Position, number: key[0]})}, nil
+			}
 		}
+		start = bookmark{}
 	}
 	return Page[Holding]{at.Height, items, l.finish(at, next)}, nil
 }

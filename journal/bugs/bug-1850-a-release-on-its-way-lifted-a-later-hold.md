@@ -10,6 +10,6 @@
 
 To cancel every release from before a member's last revocation would have been simpler. But it would end the drafts of unrelated trades, and a backlog could change which.
 
-**Cost.** A release from a machine whose clock is slow can be cancelled for that long after a hold, and needs a new ref. One with `--send-later` gives no time, so it goes by the height that its signer had seen, and must be drafted online. At first it counted as of its arrival, and an independent model-run test lifted later holds with it. A program that signs with no time at all still has that. The same test found that the gateway's rounding down could date a release before its hold, so it rounds up. **Versions up to 4 keep the bug.**
+**Cost.** A release from a machine whose clock is slow can be cancelled for that long after a hold, and needs a new ref. One with `--send-later` gives no time, so it goes by the height that its signer had seen, and must be drafted online. At first it counted as of its arrival, and an independent model-run test lifted later holds with it. A program that signs with no time at all still has that. The gateway rounds its times down to 10 ms. Down to 100 ms denied some sound releases with very short blocks, and up let one lift a hold that came 30 ms later, as two independent model-run tests found. **Versions up to 4 keep the bug.**
 
 **Test.** `TestScripts` with the script `releases`, `TestAReleaseInTheInboxLiftsTheHoldBeforeItButNoLaterOne` and `TestAnOldHoldIsWithheldOnlyBehindItsOwnTrade`. The random days now date most holds and releases. The case passes.

@@ -6,8 +6,8 @@
 
 **Cause.** The release had a time of its own, and so an envelope of its own. Envelopes may land in any order.
 
-**Fix.** All that is gathered about one trade shares an envelope, with the earliest time that any of it needs. And a small request that has just been given is signed like any other.
+**Fix.** All that is gathered about one trade shares an envelope, with its first release's time. That at first dated a later hold back too, and an independent model-run test lifted it with another desk's release. So from version 5, a hold that follows only holds and releases gets its own envelope and time, since either order then leaves the trade held. And a small request that has just been given is signed like any other.
 
-**Cost.** A second release of a trade, behind a first in one backlog, has the first one's time. So it is cancelled if a hold from elsewhere came between them.
+**Cost.** A second release of a trade, behind a first in one backlog, has the first one's time. So it is cancelled if a hold from elsewhere came between them. A hold that waits behind its own trade's instruction and a release still has that release's time.
 
 **Test.** `TestWhatIsGatheredAboutOneTradeSharesAnEnvelopeAndPostdatesNoRelease`.

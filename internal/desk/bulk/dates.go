@@ -8,8 +8,8 @@ import (
 )
 
 // dates say as of when lines are signed, so that a release lifts no hold that has come since the lines were given. All of a
-// file then has that time, which keeps its lines together. In order only releases need it, but one that follows a line which
-// may have held its trade is meant to lift that hold.
+// file then has that time, which keeps its lines together. In order only releases need it, but one that follows the
+// file's own hold of its trade is meant to lift that.
 type dates struct {
 	// givenAt is zero if no line needs it.
 	givenAt time.Time
@@ -35,12 +35,8 @@ func (d *dates) next(in *instruction.Instruction, now time.Time) time.Time {
 	if !d.inOrder || d.givenAt.IsZero() {
 		return d.givenAt
 	}
-	switch last := d.last; {
-	case last == nil, last.Kind == instruction.Release, last.Kind == instruction.Modify:
-	case last.Kind == instruction.Hold:
-		d.heldAt[last.Target] = now
-	case !last.Kind.IsTrade() || last.Schedule.Links != instruction.Links{}: // It may have revoked a key, or broken a link.
-		d.givenAt = now
+	if d.last != nil && d.last.Kind == instruction.Hold {
+		d.heldAt[d.last.Target] = now
 	}
 	if d.last = in; in.Kind != instruction.Release {
 		return time.Time{}

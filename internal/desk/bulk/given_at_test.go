@@ -39,9 +39,9 @@ func TestInOrderAReleaseIsOnlyAsLateAsALineThatMayHaveHeldItsTrade(t *testing.T)
 	type in = instruction.Instruction
 	given := time.Unix(1_800_000_000, 0)
 	for want, before := range map[int][]in{
-		0: {{Kind: instruction.Release, Target: "U"}, {Kind: instruction.Pay}, {Kind: instruction.Hold, Target: "U"}},
+		0: {{Kind: instruction.Release, Target: "U"}, {Kind: instruction.Open}, {Kind: instruction.Cancel, Target: "U"}, {Kind: instruction.Hold, Target: "U"}},
 		1: {{Kind: instruction.Hold, Target: "T"}, {Kind: instruction.Pay}},
-		2: {{Kind: instruction.Pay}, {Kind: instruction.Cancel, Target: "COVER"}, {Kind: instruction.Pay}},
+		2: {{Kind: instruction.Pay}, {Kind: instruction.Hold, Target: "T"}, {Kind: instruction.Pay}},
 	} {
 		var lines []Line
 		for _, each := range append(before, in{Kind: instruction.Release, Target: "T"}) {

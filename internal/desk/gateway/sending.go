@@ -158,9 +158,8 @@ func (g *Gateway) send(ctx context.Context, due []*entry) {
 	}
 }
 
-// releaseGrain lets holds and releases that came together share a signature. Their times are rounded up, so that a
-// release is never dated before a hold that it has followed.
-const releaseGrain = 100 * time.Millisecond
+// releaseGrain lets holds and releases that came together share a signature. No word of a hold can come back so soon.
+const releaseGrain = 10 * time.Millisecond
 
 func (g *Gateway) submit(ctx context.Context, e *entry, s *sending) {
 	in := *e.instruction()
@@ -175,7 +174,7 @@ func (g *Gateway) submit(ctx context.Context, e *entry, s *sending) {
 	}
 	var err error
 	if (in.Kind == instruction.Release || in.Kind == instruction.Hold) && e.Came != 0 { // A release lifts only the holds that came before it.
-		err = g.Network.SubmitAsOf(ctx, &in, time.UnixMilli(e.Came-1).Truncate(releaseGrain).Add(releaseGrain), done, client.SignWith(g.Signer))
+		err = g.Network.SubmitAsOf(ctx, &in, time.UnixMilli(e.Came).Truncate(releaseGrain), done, client.SignWith(g.Signer))
 	} else {
 		err = g.Network.SubmitForFirst(ctx, &in, done, client.SignWith(g.Signer))
 	}

@@ -87,7 +87,7 @@ export class Desk implements Referee {
     this.nodes.followTable();
     const [signed, unsigned] = [true, false].map((whole) => orders.filter((order) => !order.ended && (order.unsigned.length === 0) === whole));
     for (const order of unsigned) if (!order.fixed) this.raiseChecked(order);
-    const copies = unsigned.length > 0 ? await signOrders(this.nodes.verifier.genesis.chainId, unsigned) : [];
+    const copies = unsigned.length > 0 ? await signOrders(this.nodes.verifier.genesis.chainId, unsigned, this.nodes.verifier.history.latest.version) : [];
     await new Submission(this.nodes, this, [...signed.map(copyAlone), ...copies], pair).run();
   }
 
@@ -140,7 +140,7 @@ export class Desk implements Referee {
 
   /** poll signs an order by itself, if it was sent in an envelope. */
   private async poll(order: Order): Promise<void> {
-    const copies = order.unsigned.length > 0 ? await signOrders(this.nodes.verifier.genesis.chainId, [order]) : [copyAlone(order)];
+    const copies = order.unsigned.length > 0 ? await signOrders(this.nodes.verifier.genesis.chainId, [order], this.nodes.verifier.history.latest.version) : [copyAlone(order)];
     for (const copy of copies) this.polling.add(copy);
   }
 

@@ -9,13 +9,13 @@ import { toBase64 } from "./wire.js";
 const keysOf = ({ instruction, signers }: Order): Signer[] => inSigningOrder(instruction.terms, signers);
 
 /** signOrders ends any order whose key throws. */
-export async function signOrders(chainId: Uint8Array, orders: Order[]): Promise<Copy[]> {
+export async function signOrders(chainId: Uint8Array, orders: Order[], version: number): Promise<Copy[]> {
   const [numbers, groups] = [new Map<Signer, number>(), new Map<string | Order, Order[]>()];
   for (const order of orders) {
     const name = order.fixed ? order : keysOf(order).map((key) => numbers.get(key) ?? numbers.set(key, numbers.size).get(key)).join();
     if (!groups.get(name)?.push(order)) groups.set(name, [order]);
   }
-  const signGroup = (group: Order[]) => (group[0].fixed ? cosign(chainId, group[0]) : sealInParts(chainId, group)).catch((error) => {
+  const signGroup = (group: Order[]) => (group[0].fixed ? cosign(chainId, group[0]) : sealInParts(chainId, group, version)).catch((error) => {
     for (const order of group) order.fail(error);
     return [];
   });
@@ -27,10 +27,10 @@ async function cosign(chainId: Uint8Array, order: Order): Promise<Copy[]> {
   return [copyAlone(order)];
 }
 
-async function sealInParts(chainId: Uint8Array, orders: Order[]): Promise<Copy[]> {
+async function sealInParts(chainId: Uint8Array, orders: Order[], version: number): Promise<Copy[]> {
   const most = Math.min(orders.length, ...orders.map((order) => order.mostInEnvelope));
   const copies: Copy[] = [];
-  for (const [datedMs, part] of byTime(orders)) {
+  for (const [datedMs, part] of byTime(orders, version)) {
     for (let first = 0; first < part.length; first += most) copies.push(...await sealOrders(chainId, part.slice(first, first + most), datedMs));
   }
   return copies;
@@ -38,19 +38,25 @@ async function sealInParts(chainId: Uint8Array, orders: Order[]): Promise<Copy[]
 
 /** How much later than its submission a release may be dated. Only a backlog keeps orders for longer. */
 const releaseSlackMs = 1000;
+/** The protocol version from which a release lifts no hold that was signed after it. */
+const holdsAreDatedFrom = 5;
 
 /**
  * byTime parts orders so that no release gets a much later order's time, with which it could lift a hold that came meanwhile.
- * Parts may arrive in any order, so all that is about one trade stays in the earliest. Each has the latest time that it may give.
+ * Parts may arrive in any order, so all that is about one trade stays in the earliest. But if the ledger goes by the times of holds,
+ * one that follows only holds and releases needs its own, and whichever comes first, the trade ends on hold. Each has the latest time that it may give.
  */
-export function byTime(orders: Order[]): [number, Order[]][] {
+export function byTime(orders: Order[], version: number): [number, Order[]][] {
   const spans = [{ untilMs: Infinity, orders: [] as Order[] }];
   const spanOf = new Map<string, (typeof spans)[number]>();
+  const hasOther = new Set<string>();
   for (const order of orders) {
     const { terms } = order.instruction;
     if (order.submittedAtMs > spans[spans.length - 1].untilMs) spans.push({ untilMs: Infinity, orders: [] });
     const target = "target" in terms ? terms.target : undefined;
     const subject = (typeof target === "object" ? target.ref : target) || terms.ref;
+    if (terms.kind === "HOLD" && version >= holdsAreDatedFrom && !hasOther.has(subject)) spanOf.delete(subject);
+    if (terms.kind !== "HOLD" && terms.kind !== "RELEASE") hasOther.add(subject);
     const span = spanOf.get(subject) ?? spans[spans.length - 1];
     spanOf.set(subject, span).get(subject)!.orders.push(order);
     if (terms.kind === "RELEASE") span.untilMs = Math.min(span.untilMs, order.submittedAtMs + releaseSlackMs);
