@@ -1063,7 +1063,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1485](bugs/bug-1485-a-revoked-key-signs-a-restart.md) | a suspended operator's revoked key signed a restart that took over a healthy chain | mended |
 | [1486](bugs/bug-1486-a-restore-stops-below-the-reported-height.md) | a restore lost receipts that the bucket was reported to have | mended |
 | [1487](bugs/bug-1487-a-restored-bucket-lacks-signatures.md) | a restored bucket lacked desks' signatures | mended |
-| [1488](bugs/bug-1488-a-file-sent-again-pays-twice.md) | sending files again after a restart paid twice | mended |
+| [1488](bugs/bug-1488-a-file-sent-again-pays-twice.md) | sending files again after a restart paid twice | **open** |
 | [1489](bugs/bug-1489-restart-lost-says-0-lost.md) | `restart lost` said "0 lost" of an undone cancellation, and of an undone part | mended |
 | [1490](bugs/bug-1490-the-console-verifies-a-given-up-receipt.md) | the console called a given-up receipt verified when its node didn't answer | mended |
 | [1491](bugs/bug-1491-an-undone-receipt-below-the-list.md) | `verify` passed an undone receipt from below the heights that a restart lists | mended |
@@ -1187,8 +1187,18 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1795](bugs/bug-1795-a-repaired-validator-stayed-shed.md) | a repaired validator stayed shed, and the chain then stalled for good with 70% | mended |
 | [1796](bugs/bug-1796-a-flood-in-a-stall-makes-huge-blocks.md) | one member's backlog from a stall makes huge blocks | **open** |
 | [1797](bugs/bug-1797-many-relays-find-a-hung-proxy-late.md) | many relays find a hung proxy late | **open** |
+| [1802](bugs/bug-1802-a-barred-standby-takes-over.md) | a sound ledger node gave way for good to a standby that may not vouch | mended |
+| [1803](bugs/bug-1803-a-vain-try-makes-rows-late.md) | a 3 s restart elsewhere made rows late, if the standby couldn't reach its peers | mended |
+| [1804](bugs/bug-1804-a-passage-holds-256-desks.md) | a first machine that passed calls on hung up on desks beyond 256 | mended |
+| [1805](bugs/bug-1805-a-standbys-column-shortens-the-handshake.md) | with a column `standby`, a Go desk on a slow line never connected | mended |
+| [1806](bugs/bug-1806-desks-cut-from-the-first-machine.md) | a standby is no help when desks can't reach the active first machine | **open** |
+| [1807](bugs/bug-1807-a-try-has-no-evidence.md) | a standby that is cut off is still tried, and can make a row late | **open** |
 | [1810](bugs/bug-1810-a-gap-became-not-found.md) | a node with a gap said `not_found` for an authorisation | mended |
 | [1811](bugs/bug-1811-a-damaged-checkpoint-was-passed-over-in-silence.md) | a damaged checkpoint was passed over in silence | mended |
+| [1812](bugs/bug-1812-a-failing-bucket-denies-an-authorisation.md) | an archive whose bucket failed said `not_found` of an authorisation that it had | mended |
+| [1813](bugs/bug-1813-no-checkpoint-to-offer-after-a-replay.md) | after a replay, a ledger could have no checkpoint to offer | mended |
+| [1814](bugs/bug-1814-a-remote-former-archive-revives.md) | bug 673 remained with a remote ledger node, and a later keeper went unmarked | mended |
+| [1815](bugs/bug-1815-urgent-commands-drop-amendments-in-silence.md) | `suspend`, `retract` and `user revoke` dropped amendments in silence | mended |
 | [1820](bugs/bug-1820-hold-refused-its-own-member-as-the-targets-sender.md) | `hold` refused one's own number as `--target-sender` | mended |
 | [1821](bugs/bug-1821-a-renewal-gave-a-cancel-and-a-void-one-ref.md) | a renewal gave a `CANCEL` and a `VOID` the same ref | mended |
 | [1822](bugs/bug-1822-a-file-of-voids-passed-a-trade-that-settled-meanwhile.md) | A file of voids passed a joint trade that settled meanwhile | mended |
@@ -1204,6 +1214,9 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1834](bugs/bug-1834-bucket-check-fails-after-a-restart.md) | after a restart from a backup, `bucket check` called a sound bucket damaged | mended |
 | [1835](bugs/bug-1835-no-restart-during-a-change-that-no-ledger-has.md) | no restart could be drafted if every ledger was lost during a change of the table | mended |
 | [1836](bugs/bug-1836-a-restart-undid-an-upgrade-in-silence.md) | a restart from a backup undid an upgrade, and its signers were not told | mended |
+| [1837](bugs/bug-1837-a-later-ending-was-not-noted.md) | a payment that was open, and then cancelled, was paid twice after a restart | mended |
+| [1838](bugs/bug-1838-another-users-notes-stopped-a-hold.md) | after a restart, another user's notes stopped a hold | mended |
+| [1839](bugs/bug-1839-a-cancelled-sweep-ran-as-a-restart-began.md) | a cancelled sweep emptied its account in a restart's first block | mended |
 | [1840](bugs/bug-1840-a-stranger-measured-a-waiting-redemption.md) | a stranger could measure a change of supply that awaited its turn | mended |
 | [1841](bugs/bug-1841-a-payment-started-with-a-readers-key.md) | the agent started a payment with a key that could not pay | mended |
 | [1842](bugs/bug-1842-a-cut-off-after-the-days-change.md) | a cut-off could be set after the day's change | mended |
@@ -1214,10 +1227,13 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1854](bugs/bug-1854-a-repeated-file-scanned-its-history-many-times.md) | with one relay in reach, a repeated file of open trades took minutes | mended |
 | [1855](bugs/bug-1855-serve-reordered-a-hold-and-a-release.md) | `serve` sent a hold and a release of one trade out of order | mended |
 | [1856](bugs/bug-1856-skewed-clocks-make-a-first-receipt-late.md) | with clocks at both ends of the tolerance and 30% of stake away, a few receipts are late | **open** |
+| [1857](bugs/bug-1857-a-long-listing-waited-for-ever.md) | a listing whose nodes went away after its first page never ended | mended |
+| [1858](bugs/bug-1858-honest-nodes-paged-pledges-differently.md) | honest nodes ended a page of pledges at different places | mended |
 | [1910](bugs/bug-1910-a-shared-scan-raced-with-its-watcher.md) | a shared scan raced with the inquiry's watcher | mended |
 | [1920](bugs/bug-1920-a-holds-face-amount-went-unchecked.md) | a hold's face amount went unchecked if the bond's unit had never been read | mended |
 | [1921](bugs/bug-1921-a-statement-of-a-retired-table-was-taken.md) | clients took a statement of positions that a retired table had signed | mended |
 | [1922](bugs/bug-1922-a-modified-trade-stopped-failing.md) | a trade that was modified after its cut-off was listed as awaiting its date | mended |
+| [1930](bugs/bug-1930-a-payment-sent-again-before-its-funding.md) | a payment that is sent again before what funded it is refused for good | **open** |
 
 | What no design can mend | |
 |---|---|
