@@ -71,13 +71,13 @@ func (c *Client) VoidOwn(ctx context.Context, signer instruction.Signer, ref str
 		if status, _ := c.Status(ctx, signer, ref); status.Receipt != nil {
 			r, err = status.Receipt, nil
 		}
-		// The ledger lets it stop the ref's joint signatures only while it can cancel. StopJoint will say whether that has worked.
-		if err == nil && r.Outcome == instruction.AwaitingApproval && rule.AVoidCoversJointSignatures.HoldsIn(c.ProtocolVersion()) {
-			c.standInForVoids(ctx, signer, instruction.UntilStopsJoint, ref)
-		}
 	}
 	if err != nil || r.Outcome != instruction.AwaitingApproval {
 		return r, err
+	}
+	// The ledger lets an approver stop the ref's joint signatures only while it can cancel. StopJoint will say whether that has worked.
+	if signer.KeyVersion >= instruction.FirstUser && rule.AVoidCoversJointSignatures.HoldsIn(c.ProtocolVersion()) {
+		c.standInForVoids(ctx, signer, instruction.UntilStopsJoint, ref)
 	}
 	cancel := instruction.Instruction{Kind: instruction.Cancel, By: signer.Member, Target: r.Instruction.Ref}
 	if sender := r.Instruction.Sender(); sender != signer.Member {

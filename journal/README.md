@@ -1229,6 +1229,9 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1856](bugs/bug-1856-skewed-clocks-make-a-first-receipt-late.md) | with clocks at both ends of the tolerance and 30% of stake away, a few receipts are late | **open** |
 | [1857](bugs/bug-1857-a-long-listing-waited-for-ever.md) | a listing whose nodes went away after its first page never ended | mended |
 | [1858](bugs/bug-1858-honest-nodes-paged-pledges-differently.md) | honest nodes ended a page of pledges at different places | mended |
+| [1859](bugs/bug-1859-a-repeated-void-was-forgotten-with-the-first.md) | a repeated void was forgotten with the first | mended |
+| [1860](bugs/bug-1860-an-approvers-void-was-undecided.md) | an approver with a prefix and all accounts got status 3 from an ordinary `void` | mended |
+| [1861](bugs/bug-1861-an-approver-cannot-void-a-cosigners-ref.md) | an approver's `void` of a colleague's cosigner's ref is undecided, though it has worked | **open** |
 | [1910](bugs/bug-1910-a-shared-scan-raced-with-its-watcher.md) | a shared scan raced with the inquiry's watcher | mended |
 | [1920](bugs/bug-1920-a-holds-face-amount-went-unchecked.md) | a hold's face amount went unchecked if the bond's unit had never been read | mended |
 | [1921](bugs/bug-1921-a-statement-of-a-retired-table-was-taken.md) | clients took a statement of positions that a retired table had signed | mended |

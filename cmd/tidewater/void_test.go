@@ -66,10 +66,27 @@ func TestAUsersVoidFailsIfItCanStopNothing(t *testing.T) {
 }
 
 func TestAnApproversVoidOfWhatAwaitsApprovalStopsJointSignatures(t *testing.T) {
+	t.Run("some accounts", func(t *testing.T) { voidAsApprover(t, " --accounts 0") })
+	t.Run("all accounts", func(t *testing.T) { voidAsApprover(t, "") }) // Bug 1860.
+}
+
+func TestAnApproverCanVoidAColleaguesCosignersRef(t *testing.T) {
+	if openbug.Fails(t, 1861, "not one that this user may use") {
+		return
+	}
+	_, expect := openDesk(t)
+	addUser(expect, "anna", "--role instruct --prefix A-")
+	addUser(expect, "bea", "--role approve --prefix B-")
+	expect("transfer --key 1.key --draft sale "+smallSale, "yet_to_sign member 2", "")
+	expect("cosign sale --key anna.key --ref A-9 --submit --no-wait", "awaiting approval", "")
+	expect("void --key bea.key --ref A-9", "outcome cancelled", "")
+}
+
+func voidAsApprover(t *testing.T, accounts string) {
 	_, expect := openDesk(t)
 	expect(fundBuyer, "outcome settled", "")
 	addUser(expect, "anna", "--role instruct")
-	addUser(expect, "bea", "--role approve --prefix B- --accounts 0")
+	addUser(expect, "bea", "--role approve --prefix B-"+accounts)
 	expect(ownPayment+" --key anna.key --ref T-1", "awaiting approval", "")
 	for range 2 {
 		expect("void --key bea.key --ref T-1", "outcome cancelled", "")

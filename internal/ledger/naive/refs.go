@@ -92,6 +92,13 @@ func (p pages) with(ref string, height uint64, used int, parameters genesis.Para
 	if p.has(ref) {
 		return p
 	}
+	return p.withAgain(ref, height, used, parameters)
+}
+
+func (p pages) withAgain(ref string, height uint64, used int, parameters genesis.Parameters) pages {
+	if slices.Contains(p.newest, ref) {
+		return p
+	}
 	if p.newest = append(slices.Clip(p.newest), ref); len(p.newest) >= int(min(parameters.RefsKept/64, 1024)) {
 		p.full, p.newest = append(slices.Clip(p.full), page{p.newest, height, used}), nil
 	}
@@ -214,7 +221,7 @@ func (n *Ledger) repeatsOperation(in instruction.Instruction) bool {
 }
 
 func (n *Ledger) noteVoid(of name, now int64) {
-	n.refs.voided[of.member] = n.refs.voided[of.member].with(of.ref, uint64(max(now, 1)), n.refs.used, n.Amendments.Epoch.Parameters)
+	n.refs.voided[of.member] = n.refs.voided[of.member].withAgain(of.ref, uint64(max(now, 1)), n.refs.used, n.Amendments.Epoch.Parameters)
 }
 
 func (n *Ledger) mayBeJoint(of name) bool {

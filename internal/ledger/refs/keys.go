@@ -76,7 +76,10 @@ func (l *keyList) at(number uint64) *instruction.RefKey {
 	return &l.last[number%chunkSize]
 }
 
-func (l *keyList) has(key instruction.RefKey) bool {
+func (l *keyList) has(key instruction.RefKey) bool { return l.hasFrom(l.first, key) }
+
+// hasFrom looks only among the keys from a number on.
+func (l *keyList) hasFrom(first uint64, key instruction.RefKey) bool {
 	t := l.table
 	if t == nil {
 		return false
@@ -88,7 +91,7 @@ func (l *keyList) has(key instruction.RefKey) bool {
 			return false
 		}
 		number := t.base + uint64(slot&t.numberMask) - 1
-		if slot&^t.numberMask == h.tag && number >= l.first && number < l.end && *l.at(number) == key {
+		if slot&^t.numberMask == h.tag && number >= first && number < l.end && *l.at(number) == key {
 			return true
 		}
 	}

@@ -40,9 +40,9 @@ func (m *Memory) MayBeJoint(name Name) bool {
 	return s.keys.has(name.Key) || s.mayHaveForgotten(name)
 }
 
-// NoteVoid records a member's Void.
+// NoteVoid records a member's Void. A repeat goes in the newest page too, since an older one may be forgotten with an earlier time.
 func (m *Memory) NoteVoid(name Name) {
-	if s := m.ownOn(voidedRefs, name.Sender); !s.keys.has(name.Key) {
+	if s := m.ownOn(voidedRefs, name.Sender); !s.keys.hasFrom(s.keys.end-uint64(s.newest.count), name.Key) {
 		m.enter(s, name, uint64(max(m.block.Time, 1)))
 	}
 }

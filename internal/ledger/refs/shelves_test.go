@@ -14,13 +14,18 @@ func TestNoJointRefOrVoidIsEverDenied(t *testing.T) {
 	for height := uint64(1); height <= 400; height++ {
 		now := int64(height) * 1000
 		m = m.Next(Block{Height: height, Time: now, Kept: 128, Members: 4})
+		for name, at := range voidedAt {
+			if !m.IsVoided(name, at) {
+				t.Fatalf("the void of %v is denied at height %d", name, height)
+			}
+		}
 		for i := range 4 {
 			m.Use(NameOf(9, fmt.Sprint("own-", height, "-", i)))
-			name := NameOf(random.Uint64N(2), fmt.Sprintf([]string{"T-%04d", "~%d", "%dx"}[random.IntN(3)], random.IntN(5000)))
-			if _, isVoid := voidedAt[name]; random.IntN(2) == 0 {
+			name := NameOf(random.Uint64N(2), fmt.Sprintf([]string{"T-%04d", "~%d", "%dx"}[random.IntN(3)], random.IntN([]int{5000, 30}[i%2])))
+			if random.IntN(2) == 0 {
 				joint = append(joint, name)
 				m.NoteJoint(name)
-			} else if !isVoid {
+			} else { // Some are voided again, which must count for its own time.
 				voidedAt[name] = now
 				m.NoteVoid(name)
 			}

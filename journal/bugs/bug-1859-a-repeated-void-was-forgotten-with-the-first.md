@@ -1,0 +1,11 @@
+# Bug 1859: a repeated void was forgotten with the first
+
+**Found by** an independent model-run test of the fix of bug 1824, with `refs_kept=64`. No release had it.
+
+**How it showed.** A member voided a ref, signed a joint trade under it, and voided it again. Once the first void's page was forgotten, that trade settled.
+
+**Cause.** The ledger noted nothing for a ref that was still in some page, so the horizon had only the first void's time.
+
+**Fix.** A repeat goes in the newest page too. Not twice in one page, or one key's copies would make its table slow.
+
+**Test.** `TestNoJointRefOrVoidIsEverDenied`, which had left repeats out.
