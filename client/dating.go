@@ -39,7 +39,7 @@ func dateReleases(items []*item, holdsAreDated bool) {
 	newest := map[footprint.Key]*part{}
 	for _, it := range items {
 		p, kind := newest[it.subject], it.draft.Kind
-		if p == nil || holdsAreDated && kind == instruction.Hold && p.hasRelease && !p.hasOther {
+		if p == nil || holdsAreDated && kind == instruction.Hold && p.hasRelease && !p.hasOther && cmp.Or(it.class.asOf, math.MaxInt64) > p.time {
 			p = &part{}
 			parts, newest[it.subject] = append(parts, p), p
 		}
@@ -52,12 +52,15 @@ func dateReleases(items []*item, holdsAreDated bool) {
 	}
 }
 
+// passable are the requests that do no harm if a later hold comes first.
+var passable = []instruction.Kind{instruction.Hold, instruction.Release, instruction.Modify, instruction.Cancel}
+
 // A part is what must share an envelope. It has its first release's time, or else its last instruction's. The largest time
 // stands for that of the gathering.
 type part struct {
 	items []*item
 	time  int64
-	// hasOther says that it has the trade itself, or a request that no hold may pass.
+	// hasOther says that it has what no hold may pass, such as the trade itself.
 	hasRelease, hasOther bool
 }
 
@@ -70,7 +73,7 @@ func (p *part) add(it *item) {
 	case !p.hasRelease:
 		p.time = max(p.time, at)
 	}
-	p.items, p.hasOther = append(p.items, it), p.hasOther || it.draft.Kind != instruction.Release && it.draft.Kind != instruction.Hold
+	p.items, p.hasOther = append(p.items, it), p.hasOther || !slices.Contains(passable, it.draft.Kind)
 }
 
 // untilAReleaseIsPostdated returns how many of the items may have the time of the last of them.

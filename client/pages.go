@@ -93,6 +93,7 @@ func readOn[Row comparable](first page[Row], after func(token []byte, rows int) 
 func (l pagedListing[Row]) agreed(ctx context.Context, c *Client) (page[Row], stake.Set, error) {
 	long, isLong := ctx.Value(longListingsKey{}).(LongListings)
 	later, progress := ctx, func(int) {}
+	deadline, _ := ctx.Deadline()
 	if isLong {
 		later, progress = context.WithoutCancel(ctx), long.Progress
 	}
@@ -123,8 +124,12 @@ func (l pagedListing[Row]) agreed(ctx context.Context, c *Client) (page[Row], st
 		all, err := readOn(first.answer, func(token []byte, rows int) (page[Row], error) {
 			progress(rows)
 			askTheRest(token)
-			ctx, cancel := context.WithTimeout(later, listingTimeout)
-			defer cancel()
+			ctx := later
+			if isLong { // Otherwise it has the caller's deadline.
+				var cancel context.CancelFunc
+				ctx, cancel = context.WithTimeout(later, max(listingTimeout, time.Until(deadline)))
+				defer cancel()
+			}
 			found, err := agreedOnce(ctx, c, func(ctx context.Context, n *Connection) (page[Row], error) { return l.ask(ctx, n, token) },
 				func(a, b page[Row]) bool { return a.height == b.height && a.equals(b) })
 			return found.answer, err
@@ -134,7 +139,7 @@ func (l pagedListing[Row]) agreed(ctx context.Context, c *Client) (page[Row], st
 		} else if stop := pause(later, err); stop != nil || try == listingTries {
 			return all, nil, errors.Join(later.Err(), fmt.Errorf("the listing broke off: %w", err))
 		}
-		again, cancel := context.WithTimeout(later, listingTimeout)
+		again, cancel := context.WithTimeout(later, max(listingTimeout, time.Until(deadline)))
 		defer cancel()
 		ctx = again
 	}

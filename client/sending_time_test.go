@@ -15,6 +15,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/bubble"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
@@ -123,10 +124,11 @@ func TestWhatIsGatheredAboutOneTradeSharesAnEnvelopeAndPostdatesNoRelease(t *tes
 		c.simulation = &Simulation{Now: func() time.Time { return now }, After: func(time.Duration, func()) {}}
 		given := map[string]int64{}
 		for i := range 12 {
-			kind := []instruction.Kind{instruction.Hold, instruction.Release, instruction.Cancel}[random.IntN(3)]
+			kind := []instruction.Kind{instruction.Hold, instruction.Hold, instruction.Release, instruction.Release, instruction.Cancel}[random.IntN(5)]
 			in, done := &instruction.Instruction{Kind: kind, By: 1, Ref: fmt.Sprintf("%02d", i), Target: fmt.Sprint("T", random.IntN(4))}, func(*receipt.Receipt, error) {}
 			if given[in.Ref] = now.UnixMilli(); random.IntN(3) == 0 {
-				must.Succeed(t, c.SubmitAsOf(t.Context(), in, now, done, SignWith(payer)))
+				given[in.Ref] -= int64(random.IntN(2) * 400) // It was slow to prepare.
+				must.Succeed(t, c.SubmitAsOf(t.Context(), in, time.UnixMilli(given[in.Ref]), done, SignWith(payer)))
 			} else {
 				must.Succeed(t, c.SubmitForFirst(t.Context(), in, done, SignWith(payer)))
 			}
@@ -136,18 +138,18 @@ func TestWhatIsGatheredAboutOneTradeSharesAnEnvelopeAndPostdatesNoRelease(t *tes
 		dateReleases(items, seed%2 == 0)
 		inEnvelopes, _ := c.sealByClass(items, nil, nil)
 		sealed := slices.SortedFunc(slices.Values(inEnvelopes), func(a, b *item) int { return strings.Compare(a.instruction().Ref, b.instruction().Ref) })
-		last, hasOther := map[string]*item{}, map[string]bool{}
+		last := map[string]*item{}
 		for _, it := range sealed {
 			in := it.instruction()
-			before, staysTogether := last[in.Target], hasOther[in.Target] || seed%2 != 0
-			if hasOther[in.Target] = staysTogether || in.Kind == instruction.Cancel; before != nil && before.envelope != it.envelope {
-				if in.Kind != instruction.Hold || staysTogether {
+			before, staysTogether := last[in.Target], seed%2 != 0
+			if before != nil && before.envelope != it.envelope {
+				if in.Kind != instruction.Hold || staysTogether || in.SignedAt() <= new(before.instruction()).SignedAt() && !isReleasedAgain(sealed, it) {
 					t.Fatalf("seed %d: %s may pass an earlier request about %s", seed, in.Ref, in.Target)
 				}
 			} else if before != nil && slices.Index(inEnvelopes, before) > slices.Index(inEnvelopes, it) {
 				t.Fatalf("seed %d: %s has passed an earlier request about %s", seed, in.Ref, in.Target)
 			}
-			if in.Kind == instruction.Hold && !staysTogether && in.SignedAt() < given[in.Ref] {
+			if in.Kind == instruction.Hold && !staysTogether && in.SignedAt() < given[in.Ref] && !isReleasedAgain(sealed, it) {
 				t.Fatalf("seed %d: the hold %s is signed %d ms early", seed, in.Ref, given[in.Ref]-in.SignedAt())
 			}
 			if last[in.Target] = it; in.Kind == instruction.Release && in.SignedAt() > given[in.Ref]+releaseSlack {
@@ -157,5 +159,25 @@ func TestWhatIsGatheredAboutOneTradeSharesAnEnvelopeAndPostdatesNoRelease(t *tes
 		if len(sealed) != len(given) {
 			t.Fatalf("seed %d: %d are sealed", seed, len(sealed))
 		}
+	}
+}
+
+// isReleasedAgain reports whether a release follows a hold in its envelope, so that the hold's time no longer counts.
+func isReleasedAgain(inOrder []*item, hold *item) bool {
+	return slices.ContainsFunc(inOrder[slices.Index(inOrder, hold):], func(it *item) bool {
+		return it.envelope == hold.envelope && it.subject == hold.subject && it.instruction().Kind == instruction.Release
+	})
+}
+
+func TestAHoldBehindItsOwnTradeAndAReleaseKeepsItsTime(t *testing.T) {
+	if openbug.Fails(t, 1855, "the hold is dated back") {
+		return
+	}
+	var items []*item
+	for i, kind := range []instruction.Kind{instruction.DVP, instruction.Release, instruction.Hold} {
+		items = append(items, &item{order: order{submittedAt: int64(1 + 5000*i)}, draft: instruction.Draft{Instruction: &instruction.Instruction{Kind: kind}}})
+	}
+	if dateReleases(items, true); items[2].class.asOf != 0 {
+		t.Errorf("the hold is dated back by %d ms", items[2].submittedAt-items[2].class.asOf)
 	}
 }

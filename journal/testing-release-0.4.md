@@ -63,3 +63,47 @@ Our own runs at full size found bug 1734, which a fix had caused.
 - Very slow execution could pass for slow votes and stretch the window, whose bound on memory no tester reached.
 - By calculation, rations would hold a backlog at the desks if over 5% of it awaits its turn.
 - Nobody tried spread dials, stand-ins, a peer that lies during a checkpoint's fetch, or the arm64 assembly.
+
+## Standbys, repair, and the wrong answers that were left
+
+Three testers had 38 to 50 minutes each on the speed work, version 5 and large loads.
+
+| Part | A | B | C |
+|---|---|---|---|
+| The core | 0 | 0 | 1 |
+| Clients and connectors | 2 | 3 | 0 |
+| The operators' tools | 0 | 0 | 2 |
+
+The core's tester judged 3.9 million instructions from 15 runs under faults. It found no lost data, wrong answer, fork or crash. One of the clients' finds had been caused by an earlier fix.
+
+Each fix then went to a new tester, for 14 to 30 minutes.
+
+| The fixes | A | B | C | Of those, caused by a fix |
+|---|---|---|---|---|
+| Releases, the agent, and lesser bugs | 4 | 0 | 1 | 2 |
+| Joint signatures and the operators' changes | 3 | 0 | 1 | 0 |
+| Restarts | 2 | 2 | 0 | 2 |
+| Repair | 0 | 1 | 1 | 1 |
+| Standbys | 0 | 3 | 2 | 4 |
+| Censors and floods | 0 | 0 | 0 | 0 |
+| Rations | 0 | 1 | 0 | 1 |
+| Large members, and second fixes of releases | 2 | 3 | 0 | 4 |
+| Second fixes: voids | 1 | 1 | 1 | 2 |
+| Second fixes: standbys and repair | 0 | 1 | 1 | 1 |
+| Second fixes of restarts, and third of releases | 2 | 1 | 2 | 4 |
+| Third fixes: voids | 1 | 1 | 1 | 2 |
+
+**What that shows.** Putting a fact on the ledger held better than guessing had: 501 voids raced against joint trades, and exactly one won each time. But 23 of these 39 finds had been caused by a fix. The dating of releases took four tries. An envelope has one time for all its rows, and envelopes land in any order, so every way of parting them traded one wrong order for another. A time for each instruction would end that family, and needs a new signed field.
+
+**Tests that are still looser than their promises.** `tryEveryAttack` lets `pester-relays` and `crowd-tallies` earn bans for their quotas. The twins' property of lateness excuses 2 s, and fails in 17 of 1,200 seeds, of which none was traced to a takeover.
+
+**Leads.**
+
+- On starved relays, the extra seconder of bug 1518 may add up to a second to the median.
+- A liar that names a delivery's source in a refusal could keep that source behind a backlog.
+- A hold that goes ahead has its envelope's latest time, which could cancel a release that follows alone. An `OPEN` goes ahead and leaves no copy.
+- An approved standby that is cut off keeps its seat beside a barred twin. A twin that hangs while it opens its ledger is never replaced beside a barred standby.
+- `GetAdmission`, `GetStatement`, an observer's feed and the console say `not_found` for what the node lacks.
+- `user revoke` of an operator's own key, and lines of a file, name no amendment that they drop.
+- In version 5, release 0.3's `build check` still calls its build approved.
+- Nobody played the rations beside released nodes, the console's fixes, or bugs 1260 and 1840.

@@ -82,6 +82,19 @@ func TestAnApproverCanVoidAColleaguesCosignersRef(t *testing.T) {
 	expect("void --key bea.key --ref A-9", "outcome cancelled", "")
 }
 
+func TestAVoidThatFailsStopsNoJointTrade(t *testing.T) {
+	if openbug.Fails(t, 1868, `want "outcome settled"`) {
+		return
+	}
+	_, expect := openDesk(t)
+	expect(fundBuyer, "outcome settled", "")
+	addUser(expect, "anna", "--role instruct")
+	addUser(expect, "cleo", "--role instruct")
+	expect(ownPayment+" --key anna.key --ref T-1", "awaiting approval", "")
+	expect("void --key cleo.key --ref T-1", "", "not voided")
+	expect(jointSale, "outcome settled", "")
+}
+
 func voidAsApprover(t *testing.T, accounts string) {
 	_, expect := openDesk(t)
 	expect(fundBuyer, "outcome settled", "")

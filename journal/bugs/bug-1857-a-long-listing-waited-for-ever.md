@@ -6,6 +6,6 @@
 
 **Cause.** Later pages had no deadline, and a query waits for a working node before it starts its own.
 
-**Fix.** Each later page has 30 s in all. The case now ends with status 1 after 70 s.
+**Fix.** Each later page has 30 s in all, or what is left of the caller's timeout if that is more. At first it had only the 30 s, which failed a listing that had been given five minutes. The case now ends with status 1 after 70 s.
 
 **Test.** `TestALongListingEndsOnceItsNodesHaveGone`.

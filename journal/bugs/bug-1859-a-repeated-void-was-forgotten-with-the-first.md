@@ -6,6 +6,8 @@
 
 **Cause.** The ledger noted nothing for a ref that was still in some page, so the horizon had only the first void's time.
 
-**Fix.** A repeat goes in the newest page too. Not twice in one page, or one key's copies would make its table slow.
+**Fix.** A repeat renews the time of the page that has the ref. To enter it again caused [bug 1866](bug-1866-repeated-voids-made-blocks-slow.md).
+
+**Cost.** If that page is forgotten within seconds, joint trades that are on their way with no higher ref are cancelled.
 
 **Test.** `TestNoJointRefOrVoidIsEverDenied`, which had left repeats out.

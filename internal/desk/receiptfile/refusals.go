@@ -27,7 +27,16 @@ type Refusals struct {
 	mutex sync.Mutex
 	// undone has what has been read, by sender and ref. That can't grow, since no client lives through a restart.
 	undone map[uint64]map[string]instruction.Outcome
+	saved  map[savedNote]bool
 }
+
+type savedNote struct {
+	sender uint64
+	line   string
+}
+
+// mostSaved bounds the memory of saved notes, at about 40 MB.
+const mostSaved = 1 << 18
 
 // A refusal says that a ref had ended unsettled, on a chain that had had some restarts.
 type refusal struct {
@@ -39,7 +48,7 @@ type refusal struct {
 
 // RefusalsIn touches no file. The verifier is that of the desk's client.
 func RefusalsIn(directory string, verifier *receipt.Verifier) *Refusals {
-	return &Refusals{directory: directory, verifier: verifier, undone: map[uint64]map[string]instruction.Outcome{}}
+	return &Refusals{directory: directory, verifier: verifier, undone: map[uint64]map[string]instruction.Outcome{}, saved: map[savedNote]bool{}}
 }
 
 func (r *Refusals) pathOf(sender uint64) string {
@@ -72,6 +81,12 @@ func (r *Refusals) Note(batch Batch, of *receipt.Receipt) {
 // Save returns once a batch is on disk.
 func (r *Refusals) Save(batch Batch) error {
 	for sender, lines := range batch {
+		if lines = r.unsaved(sender, lines); len(lines) == 0 {
+			continue
+		}
+		if directory, err := os.Stat(r.directory); err == nil && os.Geteuid() == 0 && isMissing(r.pathOf(sender)) {
+			_ = durable.CreateSecret(r.pathOf(sender), nil, directory) // So root doesn't take the file from the desk. Opening it reports any fault.
+		}
 		file, err := os.OpenFile(r.pathOf(sender), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 		if err != nil {
 			return err
@@ -83,8 +98,37 @@ func (r *Refusals) Save(batch Batch) error {
 		if err := errors.Join(err, file.Sync(), file.Close(), durable.Sync(r.directory)); err != nil {
 			return err
 		}
+		r.noteSaved(sender, lines)
 	}
 	return nil
+}
+
+func isMissing(path string) bool {
+	_, err := os.Stat(path)
+	return errors.Is(err, fs.ErrNotExist)
+}
+
+// unsaved leaves out the notes that this program has saved before, as when a caller reads the same events again.
+func (r *Refusals) unsaved(sender uint64, lines []byte) (fresh []byte) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for line := range bytes.Lines(lines) {
+		if !r.saved[savedNote{sender, string(line)}] {
+			fresh = append(fresh, line...)
+		}
+	}
+	return fresh
+}
+
+func (r *Refusals) noteSaved(sender uint64, lines []byte) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if len(r.saved) > mostSaved {
+		clear(r.saved)
+	}
+	for line := range bytes.Lines(lines) {
+		r.saved[savedNote{sender, string(line)}] = true
+	}
 }
 
 // Undone returns the outcome that an instruction's ref had, if that was a refusal which a restart may have given up. The verifier

@@ -87,6 +87,16 @@ func (s *twinScene) finish(limit time.Duration) {
 	s.run(100 * time.Millisecond)
 }
 
+// haveAllTheChain reports whether both ledger nodes of each validator that runs have the newest final block.
+func (s *twinScene) haveAllTheChain() bool {
+	return !slices.ContainsFunc(s.machines, func(m *machine) bool {
+		return m != s.away && slices.ContainsFunc(m.ledgerMachines, func(host *machine) bool {
+			p := host.ledgerNode
+			return p == nil || p.paused || p.lanes[job.Ledger].stuck || p.ledger.Status().Final.Height < s.judge.highest
+		})
+	})
+}
+
 // hasCopyBeside reports whether a ledger node that runs, and is on none of these machines, has the newest final block.
 func (s *twinScene) hasCopyBeside(doomed map[*machine]machineFault) bool {
 	return slices.ContainsFunc(s.machines, func(m *machine) bool {
@@ -231,6 +241,9 @@ func TestADeskGetsItsReceiptIfEitherTwinOfEachRelayCanWork(t *testing.T) {
 		if s.draw.IntN(2) == 0 {
 			s.passingTrouble()
 			s.run(s.upTo(20 * time.Second))
+		}
+		if seed%2 == 0 && !s.runUntil(recoverWithin, s.haveAllTheChain) { // In the other seeds, twins may lag when they are struck.
+			return 0, fmt.Errorf("seed %d: some twin has not caught up: %v", seed, s.failure)
 		}
 		doomed := map[*machine]machineFault{}
 		for _, m := range s.machines {

@@ -75,7 +75,7 @@ func (r refs) after(now int64, parameters genesis.Parameters, members int) refs 
 		*all = maps.Collect(maps.All(*all))
 		for sender, p := range *all {
 			for len(p.full) > 0 && r.used-p.full[0].used >= kept && len(refsIn(p.full[1:])) >= kept/members {
-				p.forgotten, p.horizon, p.full = slices.Concat(p.forgotten, p.full[0].refs), p.full[0].height, p.full[1:]
+				p.forgotten, p.horizon, p.full = slices.Concat(p.forgotten, p.full[0].refs), max(p.horizon, p.full[0].height), p.full[1:]
 			}
 			(*all)[sender] = p
 		}
@@ -90,13 +90,6 @@ func (p pages) has(ref string) bool {
 // with returns the pages with a ref, if they lack it. A page that it fills notes height and used.
 func (p pages) with(ref string, height uint64, used int, parameters genesis.Parameters) pages {
 	if p.has(ref) {
-		return p
-	}
-	return p.withAgain(ref, height, used, parameters)
-}
-
-func (p pages) withAgain(ref string, height uint64, used int, parameters genesis.Parameters) pages {
-	if slices.Contains(p.newest, ref) {
 		return p
 	}
 	if p.newest = append(slices.Clip(p.newest), ref); len(p.newest) >= int(min(parameters.RefsKept/64, 1024)) {
@@ -221,7 +214,14 @@ func (n *Ledger) repeatsOperation(in instruction.Instruction) bool {
 }
 
 func (n *Ledger) noteVoid(of name, now int64) {
-	n.refs.voided[of.member] = n.refs.voided[of.member].withAgain(of.ref, uint64(max(now, 1)), n.refs.used, n.Amendments.Epoch.Parameters)
+	p := n.refs.voided[of.member]
+	p.full = slices.Clone(p.full)
+	for i := range p.full {
+		if slices.Contains(p.full[i].refs, of.ref) {
+			p.full[i].height = uint64(max(now, 1))
+		}
+	}
+	n.refs.voided[of.member] = p.with(of.ref, uint64(max(now, 1)), n.refs.used, n.Amendments.Epoch.Parameters)
 }
 
 func (n *Ledger) mayBeJoint(of name) bool {

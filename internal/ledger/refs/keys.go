@@ -76,23 +76,25 @@ func (l *keyList) at(number uint64) *instruction.RefKey {
 	return &l.last[number%chunkSize]
 }
 
-func (l *keyList) has(key instruction.RefKey) bool { return l.hasFrom(l.first, key) }
+func (l *keyList) has(key instruction.RefKey) bool {
+	_, found := l.numberOf(key)
+	return found
+}
 
-// hasFrom looks only among the keys from a number on.
-func (l *keyList) hasFrom(first uint64, key instruction.RefKey) bool {
+func (l *keyList) numberOf(key instruction.RefKey) (_ uint64, found bool) {
 	t := l.table
 	if t == nil {
-		return false
+		return 0, false
 	}
 	h := t.homeOf(&key)
 	for at := h.at; ; at = t.after(at) {
 		slot := atomic.LoadUint32(&t.slots[at])
 		if slot == 0 {
-			return false
+			return 0, false
 		}
 		number := t.base + uint64(slot&t.numberMask) - 1
-		if slot&^t.numberMask == h.tag && number >= first && number < l.end && *l.at(number) == key {
-			return true
+		if slot&^t.numberMask == h.tag && number >= l.first && number < l.end && *l.at(number) == key {
+			return number, true
 		}
 	}
 }

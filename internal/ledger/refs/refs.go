@@ -81,6 +81,8 @@ type sender struct {
 	stems   *stems
 	floors  tops
 	horizon uint64
+	// ownsFull says that no earlier block's copy shares the full pages.
+	ownsFull bool
 	// reserving counts the reservations that it has made, and reserved the live ones of its refs.
 	reserving, reserved int
 }
@@ -126,7 +128,7 @@ func (s *sender) forgetOldestPage() {
 		s.floors = s.floors.raise(oldest.tops[i].series, string(oldest.tops[i].ref()))
 	}
 	s.keys.dropOldest(oldest.count)
-	s.horizon, s.full = oldest.height, s.full[1:]
+	s.horizon, s.full = max(s.horizon, oldest.height), s.full[1:]
 }
 
 // accountOf returns whose pages a sender's refs go in. Petitioners share theirs, since there are thousands of them.
@@ -176,7 +178,7 @@ func (m *Memory) copy(h *shelf, id uint64, s *sender) *sender {
 	} else {
 		s = new(*s)
 	}
-	s.height, s.newest.tops = m.block.Height, slices.Clone(s.newest.tops)
+	s.height, s.newest.tops, s.ownsFull = m.block.Height, slices.Clone(s.newest.tops), false
 	h.senders[accountOf(id)] = s
 	return s
 }

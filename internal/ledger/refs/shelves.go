@@ -2,6 +2,7 @@ package refs
 
 import (
 	"crypto/sha256"
+	"slices"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
@@ -40,10 +41,23 @@ func (m *Memory) MayBeJoint(name Name) bool {
 	return s.keys.has(name.Key) || s.mayHaveForgotten(name)
 }
 
-// NoteVoid records a member's Void. A repeat goes in the newest page too, since an older one may be forgotten with an earlier time.
+// NoteVoid records a member's Void. A repeat renews the time of the page that has it, which would otherwise be forgotten with an
+// earlier one. To enter it again would let one key's copies make the table slow.
 func (m *Memory) NoteVoid(name Name) {
-	if s := m.ownOn(voidedRefs, name.Sender); !s.keys.hasFrom(s.keys.end-uint64(s.newest.count), name.Key) {
-		m.enter(s, name, uint64(max(m.block.Time, 1)))
+	s, now := m.ownOn(voidedRefs, name.Sender), uint64(max(m.block.Time, 1))
+	number, isRepeat := s.keys.numberOf(name.Key)
+	if !isRepeat {
+		m.enter(s, name, now)
+		return
+	}
+	for i, end := 0, s.keys.first; i < len(s.full); i++ {
+		if end += uint64(s.full[i].count); number < end {
+			if !s.ownsFull {
+				s.full, s.ownsFull = slices.Clone(s.full), true
+			}
+			s.full[i].height = now
+			return
+		}
 	}
 }
 

@@ -6,6 +6,17 @@ import (
 	"testing"
 )
 
+// Bug 1866.
+func TestARepeatedVoidTakesNoRoomAndChangesNoEarlierBlock(t *testing.T) {
+	name, first := NameOf(1, "T-1"), new(Memory).Next(Block{Height: 1, Time: 1000, Kept: 64, Members: 1})
+	first.NoteVoid(name)
+	second := first.Next(Block{Height: 2, Time: 2000, Kept: 64, Members: 1})
+	second.NoteVoid(name)
+	if before, after := first.shelves[voidedRefs].find(1), second.shelves[voidedRefs].find(1); after.keys.len() != 1 || before.full[0].height != 1000 || after.full[0].height != 2000 {
+		t.Errorf("the pages were %v, and are %v", before.full, after.full)
+	}
+}
+
 // However much is forgotten, no joint ref passes for new and no void for undone, and neither bars a member's own refs.
 func TestNoJointRefOrVoidIsEverDenied(t *testing.T) {
 	random, m := rand.New(rand.NewPCG(1460, 0)), new(Memory)

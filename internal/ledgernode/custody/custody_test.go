@@ -62,6 +62,7 @@ func TestOnlyAnUnseenDiskStaysAnArchiveWithoutItsMark(t *testing.T) {
 	for _, remote := range []bool{false, true} {
 		duty := &Duty{ByStake: true, Files: disk.NewMemory(), Remote: remote}
 		duty.Review(epochOf(9, 1))
+		duty.WasMistaken(epochOf(9, 1), true) // It gets a block as a keeper. Without one it has nothing to keep (bug 1814).
 		if duty.Review(epochOf(1, 9)); duty.OutlastsRelaying(false, true) != remote {
 			t.Errorf("remote: %t, kept: %t", remote, duty.Kept())
 		}

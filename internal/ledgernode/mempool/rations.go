@@ -145,13 +145,18 @@ func (r *rations) noteDeferred(all ledger.Deferrals, coming lines) {
 	if all == nil || r.sources == nil {
 		r.sources = map[uint64]*sources{}
 	}
+	anew, allAnew := make(map[uint64]int, len(all)), 0
 	for member, d := range all {
 		u := r.rationed[member]
 		u.part = max(u.part, float64(d.Count)/float64(max(coming.byPayer[member], d.Count)))
 		if r.rationed[member] = u; r.sources[member] == nil {
 			r.sources[member] = &sources{waits: map[footprint.Key]int{}}
 		}
-		r.sources[member].note(d.BySource, coming.byPayer[member], r.Ration)
+		anew[member] = r.sources[member].note(d.BySource, r.Ration)
+		allAnew += anew[member]
+	}
+	for member, count := range anew {
+		r.sources[member].charge(count, coming.byPayer[member], allAnew > r.Ration)
 	}
 }
 

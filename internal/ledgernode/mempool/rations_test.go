@@ -2,6 +2,7 @@ package mempool
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 
@@ -125,6 +126,35 @@ func TestAFloodFromEverNewAccountsIsRationedToo(t *testing.T) {
 		}
 	}
 	if taken > pairs*r.Ration+(freeSurprises+2)*flood || taken < pairs*r.Ration/2 {
+		t.Errorf("%d have waited in %d pairs", taken, pairs)
+	}
+}
+
+// Bug 1862. No source is heavy for long, and no member alone makes a ration wait.
+func TestAFloodFromManyMembersManyAccountsIsRationedToo(t *testing.T) {
+	var r rations
+	r.advance(ledger.Backlog{Ration: 8333})
+	const pairs, members, each = 60, 32, 3000
+	payments, _ := bodiesFrom(each, aPayment, "A")
+	taken, begun := 0, map[uint64]ledger.Waiting{}
+	for pair := range uint64(pairs) {
+		deferred, waiting := ledger.Deferrals{}, maps.Clone(begun)
+		for member := range uint64(members) {
+			if r.admitsBodies(member, payments, traffic{}, 4) {
+				bySource := map[footprint.Key]int{}
+				for account := range uint64(200) {
+					bySource[footprint.Key(1+pair*200+account)] = each / 200
+				}
+				d := deferred[member]
+				d.Count, d.BySource = each, bySource
+				taken, deferred[member], waiting[member] = taken+each, d, ledger.Waiting{Begun: begun[member].Begun + each}
+			}
+		}
+		r.noteDeferred(deferred, lines{})
+		r.advance(ledger.Backlog{Height: 2 * (pair + 1), Ration: r.Ration, Members: waiting})
+		begun = waiting
+	}
+	if taken > pairs*r.Ration+(freeSurprises+2)*members*each || taken < pairs*r.Ration/2 {
 		t.Errorf("%d have waited in %d pairs", taken, pairs)
 	}
 }

@@ -31,10 +31,9 @@ type sources struct {
 	ofNew     usage
 }
 
-// note takes what a block has made wait, of so many that were on their way.
-func (s *sources) note(waits map[footprint.Key]int, coming, ration int) {
+// note takes what a block has made wait, and returns how many of those are from sources that were not rationed.
+func (s *sources) note(waits map[footprint.Key]int, ration int) (anew int) {
 	s.heavy = max(ration/heavyParts, 1)
-	anew := 0
 	for source, count := range waits {
 		if source == 0 {
 			continue
@@ -47,7 +46,12 @@ func (s *sources) note(waits map[footprint.Key]int, coming, ration int) {
 			s.waits[source], s.hasHeavy = before+count, s.hasHeavy || before+count >= s.heavy
 		}
 	}
-	if anew > ration {
+	return anew
+}
+
+// charge follows note, with how many were on their way. A surprise is a block in which all members' new sources have had over a ration.
+func (s *sources) charge(anew, coming int, isSurprise bool) {
+	if isSurprise && anew > 0 {
 		s.surprises++
 	}
 	if s.surprises > freeSurprises && anew > 0 {

@@ -30,6 +30,8 @@ const (
 	// tried gets no more, since the fault may be its own, and the peers only restarting. If it doesn't help, the other's next
 	// turn is up to longestRetry (8 s) longer, at random, or relays that need each other would keep changing in step.
 	longestCut, firstLinks, longestRetry = 8, 16, 32
+	// shortTries is after how many of those the standby gets as long, since it may only be slow to link.
+	shortTries = 2
 	// triesKept (10 s) is for how long the active one must be in touch before that is forgotten.
 	triesKept = 40
 	// longestStuck (10 s) is the same for being stuck. It doubles with each try at one height, up to mostDoublings times.
@@ -113,6 +115,7 @@ type referee struct {
 	extraCut, inTouchFor int
 	// isOnTrial says that the active one is being tried, and has done no better yet. triesNext says so of its successor.
 	isOnTrial, triesNext bool
+	vainTries            int
 	// tries counts the takeovers that nothing bore out, of ledger nodes that had got no further than triedAt.
 	tries   int
 	triedAt uint64
@@ -155,9 +158,12 @@ func (r *referee) review(l look) (reason string) {
 	return reason
 }
 
-// passTurn sets how long the next active one may be cut off: the shortest time for a standby that is tried, and more for the other.
+// passTurn sets how long the next active one may be cut off: the shortest time for a standby's first tries, and otherwise more.
 func (r *referee) passTurn() {
 	if r.extraCut, r.triesNext = 0, !r.isOnTrial; r.isOnTrial {
+		r.vainTries++
+	}
+	if r.isOnTrial || r.vainTries >= shortTries {
 		r.extraCut = r.random.IntN(longestRetry)
 	}
 }
@@ -187,7 +193,7 @@ func (r *referee) count(l look) {
 	isCutOff := active.isolated || active.pulse.Lacks && active.pulse.HearsNobody
 	active.cutFor = counted(active.cutFor, isCutOff && l.mayTry())
 	if r.inTouchFor = counted(r.inTouchFor, !isCutOff); r.inTouchFor >= triesKept {
-		r.extraCut = 0
+		r.extraCut, r.vainTries = 0, 0
 	}
 	r.isOnTrial = r.isOnTrial && r.inTouchFor < longestCut
 	r.leadFor = counted(r.leadFor, l.standby.isOpen() && active.executed < r.lead)

@@ -345,12 +345,20 @@ func TestARelayThatVouchesAloneWaitsALittleForItsStandbysCopy(t *testing.T) {
 	}
 }
 
+// Later turns are longer, or a standby that is slow to link would never get to (bug 1863).
 func TestAStandbyThatIsTriedInVainHasOnlyTheShortestTurn(t *testing.T) {
-	pair, cut := sharingAt(10, 10), link.Pulse{Lacks: true, HearsNobody: true}
+	pair, cut, longest := sharingAt(10, 10), link.Pulse{Lacks: true, HearsNobody: true}, time.Duration(0)
+	defer func() {
+		if longest < 2*firstLinks*reviewGap {
+			t.Errorf("its longest turn is %v", longest)
+		}
+	}()
 	for turn := range 20 {
 		last := pair.twins.active
-		if got := pair.lasts(cut); turn%2 == 1 && got != firstLinks*reviewGap {
+		if got := pair.lasts(cut); turn%2 == 1 && turn < 2*shortTries && got != firstLinks*reviewGap {
 			t.Fatalf("turn %d lasts %v", turn, got)
+		} else if turn%2 == 1 {
+			longest = max(longest, got)
 		}
 		afresh := &Twin{LedgerLink: last.LedgerLink, Version: last.Version}
 		pair.twins.Join(pair.now, afresh)
@@ -379,5 +387,16 @@ func TestATwinThatMayNotVouchIsNeverPreferred(t *testing.T) {
 		if got := pair.lasts(c.pulse); got != c.want {
 			t.Errorf("if %s may not, the active one lasts %v", name, got)
 		}
+	}
+}
+
+func TestABarredFirstMachineGivesWayToAReleasedStandby(t *testing.T) {
+	if openbug.Fails(t, 1869, "it stays") {
+		return
+	}
+	pair := sharingAt(10, 10)
+	pair.second.Version = 4
+	if pair.twins.Hear(pair.now, pair.first, link.Build{Build: epoch.Build{Name: "barred"}}); pair.lasts(link.Pulse{}) == time.Hour {
+		t.Error("it stays")
 	}
 }

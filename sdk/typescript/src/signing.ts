@@ -44,7 +44,7 @@ const holdsAreDatedFrom = 5;
 /**
  * byTime parts orders so that no release gets a much later order's time, with which it could lift a hold that came meanwhile.
  * Parts may arrive in any order, so all that is about one trade stays in the earliest. But if the ledger goes by the times of holds,
- * one that follows only holds and releases needs its own, and whichever comes first, the trade ends on hold. Each has the latest time that it may give.
+ * one that follows only such requests needs its own, and whichever comes first, the trade ends on hold. Each has the latest time that it may give.
  */
 export function byTime(orders: Order[], version: number): [number, Order[]][] {
   const spans = [{ untilMs: Infinity, orders: [] as Order[] }];
@@ -56,7 +56,7 @@ export function byTime(orders: Order[], version: number): [number, Order[]][] {
     const target = "target" in terms ? terms.target : undefined;
     const subject = (typeof target === "object" ? target.ref : target) || terms.ref;
     if (terms.kind === "HOLD" && version >= holdsAreDatedFrom && !hasOther.has(subject)) spanOf.delete(subject);
-    if (terms.kind !== "HOLD" && terms.kind !== "RELEASE") hasOther.add(subject);
+    if (!["HOLD", "RELEASE", "MODIFY", "CANCEL"].includes(terms.kind)) hasOther.add(subject);
     const span = spanOf.get(subject) ?? spans[spans.length - 1];
     spanOf.set(subject, span).get(subject)!.orders.push(order);
     if (terms.kind === "RELEASE") span.untilMs = Math.min(span.untilMs, order.submittedAtMs + releaseSlackMs);

@@ -198,7 +198,7 @@ test("an UNLOCK gives bonds away only if its draft says so", async () => {
 // Bug 1851.
 test("a release is not dated by a much later order, and stays with the others about its trade", () => {
   const order = (submittedAtMs: number, kind: string, target: string) => ({ submittedAtMs, instruction: { terms: { kind, ref: `${kind}-${submittedAtMs}`, target } } }) as unknown as Order;
-  const orders = [order(0, "RELEASE", "S"), order(500, "CANCEL", "T"), order(5000, "HOLD", "S"), order(5500, "HOLD", "T"), order(6000, "CANCEL", "U")];
+  const orders = [order(0, "RELEASE", "S"), order(500, "APPROVE", "T"), order(5000, "HOLD", "S"), order(5500, "HOLD", "T"), order(6000, "CANCEL", "U")];
   const partsIn = (version: number) => byTime(orders, version).map(([datedMs, part]) => [datedMs, part.map(({ submittedAtMs }) => submittedAtMs)]);
   assert.deepEqual(partsIn(4), [[1000, [0, 500, 5000, 5500]], [Infinity, [6000]]]);
   assert.deepEqual(partsIn(5), [[1000, [0, 500, 5500]], [Infinity, [5000, 6000]]]);
