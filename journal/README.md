@@ -40,6 +40,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [memory-under-load](memory-under-load.md) | What a burst takes of a relay's memory, and a window that heeds the limit |
 | [effects](effects.md) | One table of what each kind moves, and switches that must name every case |
 | [judging-a-restart](judging-a-restart.md) | What a restart keeps, who signs it, and who takes it |
+| [what-the-later-fixes-cost](what-the-later-fixes-cost.md) | `31dc82aa` against `d71c637a`, three times each: a high load with a power cut, and the ledger's time for a transfer |
 
 | Release 0.3 | |
 |---|---|
