@@ -169,15 +169,37 @@ func isReleasedAgain(inOrder []*item, hold *item) bool {
 	})
 }
 
+// datedInABacklog returns items about one trade that were given 5 s apart.
+func datedInABacklog(kinds ...instruction.Kind) (items []*item) {
+	for i, kind := range kinds {
+		items = append(items, &item{order: order{submittedAt: int64(1 + 5000*i)}, draft: instruction.Draft{Instruction: &instruction.Instruction{Kind: kind}}})
+	}
+	dateReleases(items, true)
+	return items
+}
+
+func TestNoHoldLeavesTheEnvelopeOfItsOwnTradeOrAnApproval(t *testing.T) {
+	for _, kind := range []instruction.Kind{instruction.DVP, instruction.Approve} {
+		if items := datedInABacklog(kind, instruction.Release, instruction.Hold); items[2].class != items[0].class {
+			t.Errorf("the hold may pass a %v", kind)
+		}
+	}
+}
+
+func TestModificationsAroundAHoldKeepTheirOrder(t *testing.T) {
+	if openbug.Fails(t, 1870, "may pass the first") {
+		return
+	}
+	if items := datedInABacklog(instruction.Modify, instruction.Release, instruction.Hold, instruction.Modify); items[3].class != items[0].class {
+		t.Error("the second modification may pass the first")
+	}
+}
+
 func TestAHoldBehindItsOwnTradeAndAReleaseKeepsItsTime(t *testing.T) {
 	if openbug.Fails(t, 1855, "the hold is dated back") {
 		return
 	}
-	var items []*item
-	for i, kind := range []instruction.Kind{instruction.DVP, instruction.Release, instruction.Hold} {
-		items = append(items, &item{order: order{submittedAt: int64(1 + 5000*i)}, draft: instruction.Draft{Instruction: &instruction.Instruction{Kind: kind}}})
-	}
-	if dateReleases(items, true); items[2].class.asOf != 0 {
+	if items := datedInABacklog(instruction.DVP, instruction.Release, instruction.Hold); items[2].class.asOf != 0 {
 		t.Errorf("the hold is dated back by %d ms", items[2].submittedAt-items[2].class.asOf)
 	}
 }

@@ -1241,6 +1241,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1867](bugs/bug-1867-a-restarts-renewal-leaves-out-a-stand-in.md) | after a restart, `restart lost` doesn't renew a void of a ref that was used | **open** |
 | [1868](bugs/bug-1868-a-failed-void-stops-joint-trades.md) | a user's `void` that fails still stops joint trades under that ref | **open** |
 | [1869](bugs/bug-1869-a-barred-first-machine-stays-beside-a-released-standby.md) | a barred first machine doesn't give way to an approved standby of release 0.3 | **open** |
+| [1870](bugs/bug-1870-a-later-modification-passes-an-earlier-one.md) | in a stall, a later `MODIFY` of a trade can run before an earlier one | **open** |
 | [1910](bugs/bug-1910-a-shared-scan-raced-with-its-watcher.md) | a shared scan raced with the inquiry's watcher | mended |
 | [1920](bugs/bug-1920-a-holds-face-amount-went-unchecked.md) | a hold's face amount went unchecked if the bond's unit had never been read | mended |
 | [1921](bugs/bug-1921-a-statement-of-a-retired-table-was-taken.md) | clients took a statement of positions that a retired table had signed | mended |

@@ -76,7 +76,7 @@ Three testers had 38 to 50 minutes each on the speed work, version 5 and large l
 
 The core's tester judged 3.9 million instructions from 15 runs under faults. It found no lost data, wrong answer, fork or crash. One of the clients' finds had been caused by an earlier fix.
 
-Each fix then went to a new tester, for 14 to 30 minutes.
+Each fix then went to a new tester, mostly for 14 to 30 minutes.
 
 | The fixes | A | B | C | Of those, caused by a fix |
 |---|---|---|---|---|
@@ -92,10 +92,11 @@ Each fix then went to a new tester, for 14 to 30 minutes.
 | Second fixes: standbys and repair | 0 | 1 | 1 | 1 |
 | Second fixes of restarts, and third of releases | 2 | 1 | 2 | 4 |
 | Third fixes: voids | 1 | 1 | 1 | 2 |
+| The last fixes, for 9 minutes | 0 | 0 | 1 | 1 |
 
-**What that shows.** Putting a fact on the ledger held better than guessing had: 501 voids raced against joint trades, and exactly one won each time. But 23 of these 39 finds had been caused by a fix. The dating of releases took four tries. An envelope has one time for all its rows, and envelopes land in any order, so every way of parting them traded one wrong order for another. A time for each instruction would end that family, and needs a new signed field.
+**What that shows.** Putting a fact on the ledger held better than guessing had: 501 voids raced against joint trades, and exactly one won each time. But 24 of these 40 finds had been caused by a fix. The dating of releases took four tries. An envelope has one time for all its rows, and envelopes land in any order, so every way of parting them traded one wrong order for another. A time for each instruction would end that family, and needs a new signed field.
 
-**Tests that are still looser than their promises.** `tryEveryAttack` lets `pester-relays` and `crowd-tallies` earn bans for their quotas. The twins' property of lateness excuses 2 s, and fails in 17 of 1,200 seeds, of which none was traced to a takeover.
+**Tests that are still looser than their promises.** `tryEveryAttack` lets `pester-relays` and `crowd-tallies` earn bans for their quotas. The twins' property of lateness excuses 2 s, and fails in 17 of 1,200 seeds, of which none was traced to a takeover. No test checks that a standby's count of vain tries is reset.
 
 **Leads.**
 

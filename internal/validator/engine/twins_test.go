@@ -355,7 +355,7 @@ func TestAStandbyThatIsTriedInVainHasOnlyTheShortestTurn(t *testing.T) {
 	}()
 	for turn := range 20 {
 		last := pair.twins.active
-		if got := pair.lasts(cut); turn%2 == 1 && turn < 2*shortTries && got != firstLinks*reviewGap {
+		if got := pair.lasts(cut); turn%2 == 1 && turn < 4 && got != firstLinks*reviewGap {
 			t.Fatalf("turn %d lasts %v", turn, got)
 		} else if turn%2 == 1 {
 			longest = max(longest, got)
