@@ -102,6 +102,9 @@ type Config struct {
 	// Remote says that the validator is on another machine. Whoever has the link's key can then pose as the validator,
 	// so the node checks the certificates and handovers that it is given.
 	Remote bool
+	// Knock is for a node that is Remote. It connects to an address and hangs up, without blocking. If that succeeds, it later
+	// calls answered, as it would a method of the node.
+	Knock func(address string, answered func())
 	// Report sends to the validator. It may not block, or call the node.
 	Report    func(link.Report)
 	Transport peer.Links
@@ -351,6 +354,8 @@ func (n *Node) take(now time.Time, notice link.Notice) {
 	case link.RollCall:
 		n.rollCall = notice
 	case link.Serving: // Whoever runs the node has the port for desks.
+	case link.Knock:
+		n.knock()
 	case link.Landmark:
 		n.compareLandmark(notice)
 	case link.Forked:

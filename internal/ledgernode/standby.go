@@ -11,6 +11,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/link/condition"
 	"github.com/tidewater-clearing/tidewater/internal/p2p/peer"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
 // A relay may have a second ledger node, which stands by: see engine.Twins. The two show the same key, so each knows the
@@ -70,6 +71,31 @@ func (n *Node) peersIfActive() []peer.Peer {
 		}
 	}
 	return peers
+}
+
+// knock answers link.Knock. It makes no handshake, since a key has one place at each peer, and its twin may have that. A relay's
+// validator counts too, so the answer comes even while the ledger nodes there are down, or stand by.
+func (n *Node) knock() {
+	if !n.config.Remote || !n.standsBy() {
+		return
+	}
+	var reached stake.Set
+	isAnswered := false
+	reach := func(relay stake.Index) {
+		if reached.Add(relay); !isAnswered && n.electorate().CanVouch(reached) {
+			isAnswered = true
+			n.report(link.Knock{})
+		}
+	}
+	reach(n.self)
+	peers := n.peersIfActive()
+	for _, relay := range n.roster.Relays {
+		for _, address := range peers[relay].Addresses {
+			if relay != n.self && !isAnswered {
+				n.config.Knock(address, func() { reach(relay) })
+			}
+		}
+	}
 }
 
 // linkTwin has the active ledger node fetch from its standby too. That may have been active until just now, and so may have the only

@@ -50,6 +50,7 @@ const (
 	barredKind
 	pulseKind
 	servingKind
+	knockKind
 )
 
 // These are far more than any reason or address takes.
@@ -90,6 +91,8 @@ func AppendNotice(out []byte, notice Notice, now time.Time) []byte {
 		return AppendReport(out, n)
 	case Serving:
 		return AppendReport(out, n)
+	case Knock:
+		return append(out, knockKind)
 	}
 	panic("a notice has no encoding")
 }
@@ -129,6 +132,8 @@ func ReadNotice(r *wire.Reader, now time.Time) Notice {
 		return readForked(r)
 	case servingKind:
 		return Serving{Address: string(r.Bytes(maxAddressLength))}
+	case knockKind:
+		return Knock{}
 	}
 	r.Fail("not a notice")
 	return nil
@@ -170,6 +175,8 @@ func AppendReport(out []byte, report Report) []byte {
 		return wire.AppendBool(wire.AppendBool(append(out, pulseKind), r.Lacks), r.HearsNobody)
 	case Serving:
 		return wire.AppendBytes(append(out, servingKind), r.Address)
+	case Knock:
+		return append(out, knockKind)
 	}
 	panic("a report has no encoding")
 }
@@ -210,6 +217,8 @@ func ReadReport(r *wire.Reader) Report {
 		return Pulse{Lacks: r.Bool(), HearsNobody: r.Bool()}
 	case servingKind:
 		return Serving{Address: string(r.Bytes(maxAddressLength))}
+	case knockKind:
+		return Knock{}
 	}
 	r.Fail("not a report")
 	return nil

@@ -30,7 +30,7 @@ func examples(t testing.TB) (notices []Notice, reports []Report) {
 	vote := chain.Vote{Statement: seal.Statement, Signer: 2}
 	forked := Forked{&chain.Fork{Lower: seal, Higher: seal, Between: []chain.Header{block.Header}}, 2}
 	notices = []Notice{
-		Validated{block, 3, true}, Certified{seal, 2}, Check{block, 1, sentAt.Add(-time.Second)}, Check{Candidate: block}, Canvass{}, Select{hash}, Ping{},
+		Validated{block, 3, true}, Certified{seal, 2}, Check{block, 1, sentAt.Add(-time.Second)}, Check{Candidate: block}, Canvass{}, Select{hash}, Ping{}, Knock{},
 		Table{2, ed25519.NewKeyFromSeed(hash[:]), []epoch.Addresses{{Peer: "a:1", API: "a:2", Region: "east", Ledger: "a:4"}}, []*epoch.Handover{{Change: change, Header: block.Header, Seal: seal}}, true, change, "b:4"},
 		Standing{condition.Stalled, "why", true, false, 1, 2, 3, 4, 5, true}, Opening{sentAt.Add(time.Second), 1},
 		Attested{block.Header}, RollCall{7, stake.SetOf(1, 3)}, Caught{chain.Evidence{First: vote, Second: vote}}, Landmark{seal, 3}, forked,
@@ -40,7 +40,7 @@ func examples(t testing.TB) (notices []Notice, reports []Report) {
 		Progress{true, final, false, true}, Progress{false, chain.FinalBlock{Block: new(chain.Block)}, true, false}, Executed{hash, 7, results, change},
 		Verdict{hash, true}, Selection{hash, []chain.Hash{hash}, true, 1_800_000_000_000}, Want{hash, 7}, Pong{}, forked, ObserverNonce{7, chain.Nonce{1}}, Listening{"b:4"}, Recalled{block}, Reach{stake.SetOf(3, 9)},
 		Barred{epoch.BarredOperators{{Member: 7, Listed: [32]byte{1}, Present: [32]byte{2}, IsSuspended: true, AsOf: 3}}},
-		Pulse{Lacks: true}, Pulse{HearsNobody: true}, Serving{Address: "twin:7401"},
+		Pulse{Lacks: true}, Pulse{HearsNobody: true}, Serving{Address: "twin:7401"}, Knock{},
 		Build{epoch.Build{Name: "0.3.1+3f2a9c1", IsFirst: true, Approval: 7}},
 	}
 	return notices, reports

@@ -146,6 +146,10 @@ type Pulse struct {
 // own desks' calls on to there.
 type Serving struct{ Address string }
 
+// Knock asks a standby to see whether it could call the other relays. It sends one back once as many of their machines have
+// answered as it would need if it were active.
+type Knock struct{}
+
 // ObserverNonce asks the validator to get the nonce of a member's observer into a block.
 type ObserverNonce struct {
 	Member uint64
@@ -176,6 +180,7 @@ func (Ping) notice()      {}
 func (Landmark) notice()  {}
 func (Forked) notice()    {}
 func (Serving) notice()   {}
+func (Knock) notice()     {}
 
 func (Progress) report()      {}
 func (Executed) report()      {}
@@ -192,6 +197,7 @@ func (ObserverNonce) report() {}
 func (Listening) report()     {}
 func (Pulse) report()         {}
 func (Serving) report()       {}
+func (Knock) report()         {}
 
 // IsKnownIn reports whether a validator knows a report, if its build supports a protocol version and no later one. It
 // would end the link at one that it doesn't know.
@@ -201,7 +207,7 @@ func IsKnownIn(version uint32, report Report) bool {
 		return version >= genesis.Version4
 	case Barred:
 		return rule.LedgersNameBarredOperators.HoldsIn(version)
-	case Pulse, Serving:
+	case Pulse, Serving, Knock:
 		return rule.TwinsShareTheWork.HoldsIn(version)
 	}
 	return true

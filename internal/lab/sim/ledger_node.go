@@ -207,7 +207,7 @@ func (p *process) openLedger(notices []messages.Notice) {
 		Mistakes:  next.Flawed(func() workload.Flaw { return p.flaw }),
 		Transport: around.Transport, Jobs: around.Jobs, WrapHost: around.WrapHost, NewVerifier: around.NewVerifier,
 		Report: func(report messages.Report) { p.report(reports, report) }, Listener: ledgerListener{p}, Log: p.logger(),
-		Remote: p.owner != nil,
+		Remote: p.owner != nil, Knock: p.knock,
 	}
 	if w.slowBlocks != nil {
 		config.Mistakes = slowBlocks{w}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
 )
 
@@ -114,6 +115,19 @@ func (p *process) endLinks(silently bool) {
 	for _, r := range p.remotes {
 		if child := r.child; child != nil {
 			child.after(wait, func() { child.end(false) })
+		}
+	}
+}
+
+// knock implements ledgernode.Config.Knock. The kernel answers for a process that is paused.
+func (p *process) knock(address string, answered func()) {
+	w := p.world
+	for index := range w.machines {
+		if m := w.machineAt(address, stake.Index(index)); m != nil {
+			if m.process != nil && !m.process.dead && w.reaches(p.machine, m) && w.reaches(m, p.machine) {
+				p.after(2*w.trip(p.machine, m), func() { p.post(true, func(time.Time) { answered() }) })
+			}
+			return
 		}
 	}
 }

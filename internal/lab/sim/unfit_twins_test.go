@@ -9,7 +9,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/testkit"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
-	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 // runUnapproved has each ledger node of a machine say that its build is one which nobody has approved.
@@ -110,9 +109,6 @@ func TestAnUnfitStandbyMakesNoRowLateInAnotherTrouble(t *testing.T) {
 // The outage ends during the standby's second try or a later one. Rows that were sent late in it would have been on time.
 func TestACutOffStandbyMakesNoRowLateAtTheEndOfALongOutage(t *testing.T) {
 	testkit.Slow(t)
-	if openbug.Fails(t, 1807, "and without standbys") {
-		return
-	}
 	_, err := Each(1, 8, func(seed uint64) (bool, error) {
 		return overlap{unfit: machineFaults[4], length: time.Duration(11+seed) * time.Second}.check(seed)
 	})

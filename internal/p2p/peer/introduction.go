@@ -117,6 +117,16 @@ func (l *link) mayIntroduce() bool {
 	return true
 }
 
+// Knock connects to an address and hangs up, in the background. It then calls answered, unless it could not connect.
+func (t *Transport) Knock(address string, answered func()) {
+	t.spawn(func() {
+		if socket, err := dial(t.lifetime, address); err == nil {
+			socket.Close()
+			answered()
+		}
+	})
+}
+
 func dial(ctx context.Context, address string) (net.Conn, error) {
 	dialer := net.Dialer{Timeout: dialTimeout}
 	return dialer.DialContext(ctx, "tcp", address)

@@ -18,8 +18,8 @@ import (
 //	stuck     it has got nowhere for as long as a transfer may wait, and nothing shows why
 //
 // The last two are tries, since only being active can show whether a machine reaches its peers: two standbys may need each
-// other. So their waits grow. With no standby, or one that may not vouch, one that hangs for long loses its link, and so starts
-// afresh. See journal/twins.md.
+// other. So their waits grow, and a standby first shows that it can reach the peers' machines at all. With no standby, or one that
+// may not vouch, one that hangs for long loses its link, and so starts afresh. See journal/twins.md.
 
 // Waits are counted in reviews, so a time in which the validator itself was frozen counts against nobody.
 const (
@@ -30,6 +30,9 @@ const (
 	// tried gets no more, since the fault may be its own, and the peers only restarting. If it doesn't help, the other's next
 	// turn is up to longestRetry (8 s) longer, at random, or relays that need each other would keep changing in step.
 	longestCut, firstLinks, longestRetry = 8, 16, 32
+	// knockGap (1 s) is how often the standby is asked to knock meanwhile. If nobody answers, it is tried only after
+	// longestUnanswered (30 s), in case its peers can call it though it can't call them.
+	knockGap, longestUnanswered = 4, 120
 	// shortTries is after how many of those the standby gets as long, since it may only be slow to link.
 	shortTries = 2
 	// triesKept (10 s) is for how long the active one must be in touch before that is forgotten.
@@ -47,6 +50,8 @@ type conduct struct {
 	executed uint64
 	pulse    link.Pulse
 	isolated bool
+	// hasKnocked says that its knocks have been answered, since its twin was last free of trouble.
+	hasKnocked bool
 	// silentFor counts the reviews since it last said anything, and cutFor those since it was in touch with its peers.
 	silentFor, cutFor int
 	// hungFor counts those in which it has got nowhere with its jobs. stuckFor counts them, and those in which it has lacked batches,
@@ -63,6 +68,8 @@ func (c *conduct) note(report link.Report) {
 	switch report := report.(type) {
 	case link.Pulse:
 		c.pulse = report
+	case link.Knock:
+		c.hasKnocked = true
 	case link.Progress:
 		c.finalAt, c.isolated = time.UnixMilli(int64(report.Final.Time)), report.Isolated
 	case link.Executed:
@@ -73,6 +80,9 @@ func (c *conduct) note(report link.Report) {
 		c.hungFor, c.stuckFor, c.outdoneFor = 0, 0, 0
 	}
 }
+
+// troubleFor counts the reviews for which it has been cut off or stuck.
+func (c *conduct) troubleFor() int { return max(c.cutFor, c.stuckFor) }
 
 func (t *Twin) sharesWork() bool { return rule.TwinsShareTheWork.HoldsIn(t.Version) }
 
@@ -94,6 +104,15 @@ func (l look) isStandbyWithin(lag time.Duration) bool {
 
 // mayTry reports whether the active one's peers are to be tried from the other machine.
 func (l look) mayTry() bool { return l.isInTouch && l.canDesksFollow() }
+
+// mayStandbyBeCutOff reports whether it has yet to show that it reaches the peers' machines. One of release 0.3 can't.
+func (l look) mayStandbyBeCutOff() bool {
+	return l.standby.isOpen() && l.standby.sharesWork() && !l.standby.hasKnocked
+}
+
+func (l look) needsKnock() bool {
+	return l.mayStandbyBeCutOff() && l.active.troubleFor() > 0 && l.active.troubleFor()%knockGap == 0
+}
 
 // canDesksFollow reports whether desks would reach the standby if it took over. Twins of release 0.3 pass none on.
 func (l look) canDesksFollow() bool {
@@ -135,6 +154,7 @@ func (r *referee) review(l look) (reason string) {
 	if !active.sharesWork() { // Its build has no pulse, so a slow block looks like silence.
 		silence <<= doublings
 	}
+	isTryVain := l.mayStandbyBeCutOff() && !r.isOnTrial && active.troubleFor() < longestUnanswered
 	switch {
 	case (!l.standby.isOpen() || l.isStandbyUseless()) && active.hungFor >= longestHang<<doublings:
 		reason = r.try(active, "hung")
@@ -148,10 +168,10 @@ func (r *referee) review(l look) (reason string) {
 		reason = "barred"
 	case r.leadFor >= outdone, active.outdoneFor >= outdone:
 		reason = "outdone"
-	case active.cutFor >= longestCut+r.extraCut && active.dialsFor >= firstLinks+r.extraCut && active.copiesFor == 0:
+	case active.cutFor >= longestCut+r.extraCut && active.dialsFor >= firstLinks+r.extraCut && active.copiesFor == 0 && !isTryVain:
 		reason = "cut off"
 		r.passTurn()
-	case active.stuckFor >= longestStuck<<doublings:
+	case active.stuckFor >= longestStuck<<doublings && (l.activeOwes || !isTryVain):
 		reason = r.try(active, "stuck")
 		r.passTurn()
 	}
@@ -192,6 +212,9 @@ func (r *referee) count(l look) {
 	active.stuckFor = counted(active.stuckFor, !l.standbyOwes && active.sharesWork() && (l.activeOwes || active.pulse.Lacks && l.mayTry()))
 	isCutOff := active.isolated || active.pulse.Lacks && active.pulse.HearsNobody
 	active.cutFor = counted(active.cutFor, isCutOff && l.mayTry())
+	if l.standby != nil && active.troubleFor() == 0 {
+		l.standby.hasKnocked = false
+	}
 	if r.inTouchFor = counted(r.inTouchFor, !isCutOff); r.inTouchFor >= triesKept {
 		r.extraCut, r.vainTries = 0, 0
 	}

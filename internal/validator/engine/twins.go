@@ -197,7 +197,7 @@ func (t *Twins) Hear(now time.Time, twin *Twin, reports ...link.Report) {
 	reports = slices.DeleteFunc(reports, func(report link.Report) bool {
 		twin.note(report)
 		switch report := report.(type) {
-		case link.Pulse:
+		case link.Pulse, link.Knock:
 			return true
 		case link.Serving:
 			twin.desks = report.Address
@@ -267,6 +267,8 @@ func (t *Twins) review(now time.Time) {
 	if reason := t.referee.review(seen); reason != "" {
 		t.log.Warn("the active ledger node must give way", "at", t.active.Name, "since_it_is", reason)
 		t.Leave(now, t.active)
+	} else if seen.needsKnock() {
+		t.standby.Send(link.Knock{})
 	}
 }
 

@@ -17,20 +17,27 @@ import (
 type namedLink struct {
 	LedgerLink
 	name string
+	// knocks counts those that it has been asked for, if it is not nil.
+	knocks *int
 }
 
-func (namedLink) Send(link.Notice) {}
+func (l namedLink) Send(notice link.Notice) {
+	if notice == (link.Knock{}) && l.knocks != nil {
+		*l.knocks++
+	}
+}
 
 // testTwins plays the engine for two ledger nodes, of which the first is active.
 type testTwins struct {
-	proposed                         stake.Set
-	twins                            *Twins
-	first, second                    *Twin
-	now                              time.Time
-	attached, follows                string
-	heard                            []link.Report
-	unanswered, standbyHangs, isLeaf bool
-	isOutOfTouch, isAlone            bool
+	proposed                            stake.Set
+	twins                               *Twins
+	first, second                       *Twin
+	now                                 time.Time
+	attached, follows                   string
+	heard                               []link.Report
+	unanswered, standbyHangs, isLeaf    bool
+	isOutOfTouch, isAlone, isStandbyCut bool
+	knocks                              int
 }
 
 func (t *testTwins) repeatStanding()                                         {}
@@ -51,7 +58,8 @@ func progress(height uint64, fresh bool) link.Progress {
 }
 
 func twinsAt(first, second uint64) *testTwins {
-	t := &testTwins{first: &Twin{LedgerLink: namedLink{name: "first"}}, second: &Twin{LedgerLink: namedLink{name: "second"}}}
+	t := new(testTwins)
+	t.first, t.second = &Twin{LedgerLink: namedLink{name: "first", knocks: &t.knocks}}, &Twin{LedgerLink: namedLink{name: "second", knocks: &t.knocks}}
 	t.twins = &Twins{seats: t, log: slog.New(slog.DiscardHandler), versions: map[string]uint32{}}
 	t.twins.referee.random = rand.New(rand.NewPCG(1, 2))
 	t.first.Name = "first"
@@ -84,6 +92,10 @@ func (t *testTwins) play(length time.Duration) string {
 		t.now = t.now.Add(reviewGap)
 		if standby := t.twins.standby; standby != nil && !t.standbyHangs {
 			t.twins.Hear(t.now, standby, link.Pong{})
+			if t.knocks > 0 && !t.isStandbyCut {
+				t.knocks = 0
+				t.twins.Hear(t.now, standby, link.Knock{})
+			}
 		}
 		t.twins.review(t.now)
 	}
@@ -320,10 +332,7 @@ func TestATakeoverIsAsQuickAfterALongStall(t *testing.T) {
 		if got := pair.lasts(cut); got > 12*time.Second {
 			t.Fatalf("a try lasts %v", got)
 		}
-		afresh := &Twin{LedgerLink: last.LedgerLink, Version: last.Version}
-		pair.twins.Join(pair.now, afresh)
-		pair.twins.Hear(pair.now, afresh, progress(10, true), link.Listening{Address: "afresh:1"})
-		pair.twins.Hear(pair.now, pair.twins.active, progress(10, true))
+		pair.rejoin(last)
 	}
 	if pair.play(triesKept * reviewGap); pair.lasts(cut) != 2*time.Second {
 		t.Error("the stall is not forgotten")
@@ -360,10 +369,48 @@ func TestAStandbyThatIsTriedInVainHasOnlyTheShortestTurn(t *testing.T) {
 		} else if turn%2 == 1 {
 			longest = max(longest, got)
 		}
-		afresh := &Twin{LedgerLink: last.LedgerLink, Version: last.Version}
-		pair.twins.Join(pair.now, afresh)
-		pair.twins.Hear(pair.now, afresh, progress(10, true), link.Listening{Address: "afresh:1"})
-		pair.twins.Hear(pair.now, pair.twins.active, progress(10, true))
+		pair.rejoin(last)
+	}
+}
+
+// Bug 1807.
+func TestAStandbyWhoseKnocksGoUnansweredIsTriedOnlyAsALastResort(t *testing.T) {
+	for _, pulse := range []link.Pulse{{Lacks: true, HearsNobody: true}, {Lacks: true}} {
+		pair := sharingAt(10, 10)
+		pair.twins.Hear(pair.now, pair.first, pulse)
+		pair.play(1500 * time.Millisecond) // They are answered in an earlier trouble, which passes.
+		pair.twins.Hear(pair.now, pair.first, link.Pulse{})
+		if pair.play(time.Minute); pair.knocks > 0 {
+			t.Error("it knocks in good times")
+		}
+		if pair.isStandbyCut = true; pair.lasts(pulse) != 30*time.Second {
+			t.Fatalf("at %+v it is not tried after 30 s", pulse)
+		}
+		if pair.rejoin(pair.first); pair.lasts(link.Pulse{Lacks: true, HearsNobody: true}) != firstLinks*reviewGap {
+			t.Error("the way back waits for knocks too")
+		}
+	}
+}
+
+// rejoin starts a ledger node afresh that has given way, and has the other say that it has taken over.
+func (t *testTwins) rejoin(last *Twin) {
+	afresh := &Twin{LedgerLink: last.LedgerLink, Version: last.Version}
+	t.twins.Join(t.now, afresh)
+	t.twins.Hear(t.now, afresh, progress(10, true), link.Listening{Address: "afresh:1"})
+	t.twins.Hear(t.now, t.twins.active, progress(10, true))
+}
+
+func TestVainTriesAreForgottenInGoodTimes(t *testing.T) {
+	pair, cut := sharingAt(10, 10), link.Pulse{Lacks: true, HearsNobody: true}
+	for outage := range 10 {
+		for turn := range 2 * (shortTries + 1) {
+			last := pair.twins.active
+			if got := pair.lasts(cut); turn%2 == 1 && turn < 2*shortTries && got != firstLinks*reviewGap {
+				t.Fatalf("in outage %d, turn %d lasts %v", outage, turn, got)
+			}
+			pair.rejoin(last)
+		}
+		pair.play(triesKept * reviewGap)
 	}
 }
 
