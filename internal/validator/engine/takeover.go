@@ -96,6 +96,8 @@ type look struct {
 	ratified  uint64
 	// isActiveBarred and isStandbyBarred say that its build may not vouch.
 	isActiveBarred, isStandbyBarred bool
+	// isUnvouched says that the chain has stalled for want of ledger nodes.
+	isUnvouched bool
 }
 
 func (l look) isStandbyWithin(lag time.Duration) bool {
@@ -164,7 +166,7 @@ func (r *referee) review(l look) (reason string) {
 		if reason = "silent"; !active.sharesWork() {
 			r.try(active, reason)
 		}
-	case l.isActiveBarred && !l.isStandbyBarred && l.canDesksFollow() && l.isStandbyWithin(readyLag):
+	case l.isActiveBarred && !l.isStandbyBarred && (l.canDesksFollow() || l.isUnvouched) && l.isStandbyWithin(readyLag):
 		reason = "barred"
 	case r.leadFor >= outdone, active.outdoneFor >= outdone:
 		reason = "outdone"

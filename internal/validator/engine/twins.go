@@ -64,6 +64,7 @@ type seats interface {
 	Ping() (unanswered bool)
 	repeatStanding()
 	vouchesAlone() bool
+	isUnvouched() bool
 	outlook(time.Time) (ratified uint64, isInTouch bool)
 	isRelay() bool
 	proposedRelays() stake.Set
@@ -88,6 +89,9 @@ func (e *Engine) outlook(now time.Time) (ratified uint64, isInTouch bool) {
 func (e *Engine) vouchesAlone() bool {
 	return e.roster.Electorate(e.core.Electorate).CanVouch(stake.SetOf(e.self))
 }
+
+// isUnvouched reports whether the chain has stalled for want of ledger nodes.
+func (e *Engine) isUnvouched() bool { return e.core.Stalled && e.core.Unvouched }
 
 func (e *Engine) bars(build epoch.Build) bool {
 	return build.Name != "" && e.roster.Latest.Clears(e.self, build) == epoch.Barred
@@ -261,7 +265,7 @@ func (t *Twins) review(now time.Time) {
 	if t.copies.review(); len(t.copies.due) > 0 {
 		t.seats.hear(now, t.copies.release()...)
 	}
-	seen := look{active: t.active, standby: t.standby, activeOwes: t.seats.Ping(), standbyOwes: !t.pingStandby()}
+	seen := look{active: t.active, standby: t.standby, activeOwes: t.seats.Ping(), standbyOwes: !t.pingStandby(), isUnvouched: t.seats.isUnvouched()}
 	seen.ratified, seen.isInTouch = t.seats.outlook(now)
 	seen.isActiveBarred, seen.isStandbyBarred = t.seats.bars(t.active.build), t.standby != nil && t.seats.bars(t.standby.build)
 	if reason := t.referee.review(seen); reason != "" {

@@ -38,10 +38,12 @@ type testTwins struct {
 	unanswered, standbyHangs, isLeaf    bool
 	isOutOfTouch, isAlone, isStandbyCut bool
 	knocks                              int
+	isStalled                           bool
 }
 
 func (t *testTwins) repeatStanding()                                         {}
 func (t *testTwins) outlook(time.Time) (uint64, bool)                        { return 1000, !t.isOutOfTouch }
+func (t *testTwins) isUnvouched() bool                                       { return t.isStalled }
 func (t *testTwins) vouchesAlone() bool                                      { return t.isAlone }
 func (t *testTwins) bars(build epoch.Build) bool                             { return build.Name == "barred" }
 func (t *testTwins) proposedRelays() stake.Set                               { return t.proposed }
@@ -438,12 +440,12 @@ func TestATwinThatMayNotVouchIsNeverPreferred(t *testing.T) {
 }
 
 func TestABarredFirstMachineGivesWayToAReleasedStandby(t *testing.T) {
-	if openbug.Fails(t, 1869, "it stays") {
-		return
-	}
 	pair := sharingAt(10, 10)
 	pair.second.Version = 4
-	if pair.twins.Hear(pair.now, pair.first, link.Build{Build: epoch.Build{Name: "barred"}}); pair.lasts(link.Pulse{}) == time.Hour {
+	if pair.twins.Hear(pair.now, pair.first, link.Build{Build: epoch.Build{Name: "barred"}}); pair.lasts(link.Pulse{}) != time.Hour {
+		t.Fatal("desks lose the relay, though the chain can do without it")
+	}
+	if pair.isStalled = true; pair.lasts(link.Pulse{}) != reviewGap {
 		t.Error("it stays")
 	}
 }
