@@ -96,4 +96,4 @@ The properties played one trouble at a time, so no standby was ever unfit while 
 
 The turns are now uneven. The twin that is tried gets 4 s, and only the other's turn is random. In 600 seeds of faults for good, that left the median and the 90% at 4.9 and 9.7 s, and the worst went from 26 to 19 s. That property now waits only until one machine that stays has the final block, so the others may lag.
 
-A try is still made without evidence: [bug 1807](bugs/bug-1807-a-try-has-no-evidence.md).
+A standby now knocks before it is tried: [bug 1807](bugs/bug-1807-a-try-has-no-evidence.md). The first design turned down a bare connection, since an open port says nothing of the ledger nodes behind it. That is so, but one that can't be reached says much of the caller. So a knock never causes a takeover, and can only put one off.

@@ -8,6 +8,6 @@
 
 **Fix.** The one that is tried gets the 4 s that its calls need, and no more. The random time that keeps relays from changing in step goes to the other. The case now waits 5.8 to 7.1 s.
 
-**What is left** is [bug 1807](bug-1807-a-try-has-no-evidence.md): the try is still made.
+**What was left** is [bug 1807](bug-1807-a-try-has-no-evidence.md): the try was still made. Since its fix the case has none, and waits 3.2 to 3.8 s.
 
 **Tests.** `TestAnUnfitStandbyMakesNoRowLateInAnotherTrouble`, `TestAStandbyThatIsTriedInVainHasOnlyTheShortestTurn`

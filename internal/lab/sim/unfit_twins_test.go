@@ -9,6 +9,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/testkit"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 // runUnapproved has each ledger node of a machine say that its build is one which nobody has approved.
@@ -76,26 +77,18 @@ func (o overlap) check(seed uint64) (wasOnStandby bool, _ error) {
 	return wasOnStandby, nil
 }
 
-// Bugs 1802 and 1803. A wide sweep fails in about one seed of 100, which is bug 1807.
+// Bugs 1802, 1803 and 1807.
 func TestAnUnfitStandbyMakesNoRowLateInAnotherTrouble(t *testing.T) {
 	testkit.Slow(t)
 	hangs, cut, cutSilently := machineFaults[3], machineFaults[4], machineFaults[5]
-	kinds := []struct {
-		overlap
-		mayTakeOver bool
-	}{
-		{overlap{unfit: cut}, true},
-		{overlap{unfit: cutSilently}, true},
-		{overlap{unfit: unapproved}, false},
-		{overlap{unfit: unapproved, isOwnPause: true}, false},
-		{overlap{unfit: hangs}, false},
-		{overlap{unfit: hangs, isOwnPause: true}, false},
+	kinds := []overlap{
+		{unfit: cut}, {unfit: cutSilently}, {unfit: unapproved}, {unfit: unapproved, isOwnPause: true}, {unfit: hangs}, {unfit: hangs, isOwnPause: true},
 	}
 	_, err := Each(*firstTwinSeed, *twinSeeds, func(seed uint64) (_ struct{}, err error) {
 		kind := kinds[seed%uint64(len(kinds))]
 		kind.length = 2500*time.Millisecond + time.Duration(seed/uint64(len(kinds))%5)*time.Second
 		wasOnStandby, err := kind.check(seed)
-		if err == nil && wasOnStandby && !kind.mayTakeOver {
+		if err == nil && wasOnStandby {
 			err = fmt.Errorf("it takes over")
 		}
 		if err != nil {
@@ -106,11 +99,23 @@ func TestAnUnfitStandbyMakesNoRowLateInAnotherTrouble(t *testing.T) {
 	must.Succeed(t, err)
 }
 
-// The outage ends during the standby's second try or a later one. Rows that were sent late in it would have been on time.
+// Bug 1807. Rows that were sent late in the outage would be on time, but for a try.
 func TestACutOffStandbyMakesNoRowLateAtTheEndOfALongOutage(t *testing.T) {
 	testkit.Slow(t)
 	_, err := Each(1, 8, func(seed uint64) (bool, error) {
 		return overlap{unfit: machineFaults[4], length: time.Duration(11+seed) * time.Second}.check(seed)
+	})
+	must.Succeed(t, err)
+}
+
+// The outage ends during the try that is a last resort.
+func TestACutOffStandbyMakesNoRowLateAfterAnOutageOfHalfAMinute(t *testing.T) {
+	testkit.Slow(t)
+	if openbug.Fails(t, 1807, "and without standbys") {
+		return
+	}
+	_, err := Each(1, 6, func(seed uint64) (bool, error) {
+		return overlap{unfit: machineFaults[4], length: 27*time.Second + time.Duration(seed)*time.Second/2}.check(seed)
 	})
 	must.Succeed(t, err)
 }
