@@ -11,15 +11,16 @@ import (
 
 // An envelope has one time, which is that of its last instruction. But with a later time than its own, a release could lift a
 // hold that came while it waited here. So a gathering that has waited long is sealed in parts. Those may arrive in any order,
-// so all that is about one trade stays in one part. But if the ledger goes by the times of holds, one that follows a release
-// begins another: it needs its own time, and whichever of the two comes first, the trade ends on hold.
+// so all that is about one trade stays in one part. But if the ledger goes by the times of holds, a hold and an earlier release
+// each need their own, and whichever comes first, the trade ends on hold. The new part then begins with copies of the trade's
+// other instructions, so that it passes none of them. Whichever copy comes second is a repeat, and does nothing.
 
 // releaseSlack is how much later than its submission a release may be dated, in milliseconds. Only a stall or a backlog
 // gathers for longer.
 const releaseSlack = 1000
 
-// dateReleases gives an earlier time to those of a gathering's drafts that need one.
-func dateReleases(items []*item, holdsAreDated bool) {
+// dateReleases gives an earlier time to those of a gathering's drafts that need one. It returns them with any copies.
+func dateReleases(items []*item, holdsAreDated bool) []*item {
 	for rest := items; ; {
 		count := untilAReleaseIsPostdated(rest)
 		if count == len(rest) {
@@ -33,35 +34,58 @@ func dateReleases(items []*item, holdsAreDated bool) {
 		rest = rest[count:]
 	}
 	if !slices.ContainsFunc(items, func(it *item) bool { return it.class.asOf != items[0].class.asOf }) {
-		return
+		return items
 	}
 	var parts []*part
-	newest := map[footprint.Key]*part{}
+	newest, all := map[footprint.Key]*part{}, make([]*item, 0, len(items))
 	for _, it := range items {
-		p, kind := newest[it.subject], it.draft.Kind
-		if p == nil || holdsAreDated && kind == instruction.Hold && p.hasRelease && !p.hasOther && cmp.Or(it.class.asOf, math.MaxInt64) > p.time {
+		p := newest[it.subject]
+		switch kind := it.draft.Kind; {
+		case p == nil:
 			p = &part{}
-			parts, newest[it.subject] = append(parts, p), p
+			newest[it.subject] = p
+		case holdsAreDated && kind == instruction.Hold && p.hasRelease && cmp.Or(it.class.asOf, math.MaxInt64) > p.time:
+			p = p.successor()
+			newest[it.subject], all = p, append(all, p.items...)
+		case holdsAreDated && kind == instruction.Release && it.decidedAt() < p.heldAt:
+			p, it.class.asOf = p.successor(), it.decidedAt()
+			all = append(all, p.items...)
+		}
+		if p.time == 0 {
+			parts = append(parts, p)
 		}
 		p.add(it)
+		all = append(all, it)
 	}
 	for _, p := range parts {
 		for _, it := range p.items {
 			it.class.asOf = p.time % math.MaxInt64
 		}
 	}
+	return all
 }
 
-// passable are the requests that do no harm if a later hold comes first.
-var passable = []instruction.Kind{instruction.Hold, instruction.Release, instruction.Modify, instruction.Cancel}
+func (it *item) decidedAt() int64 { return min(cmp.Or(it.class.asOf, math.MaxInt64), it.submittedAt) }
 
 // A part is what must share an envelope. It has its first release's time, or else its last instruction's. The largest time
 // stands for that of the gathering.
 type part struct {
 	items []*item
 	time  int64
-	// hasOther says that it has what no hold may pass, such as the trade itself.
-	hasRelease, hasOther bool
+	// heldAt is when the latest of its holds was decided.
+	heldAt     int64
+	hasRelease bool
+}
+
+// successor returns a part with no time yet, and with copies of what nothing may pass.
+func (p *part) successor() *part {
+	next := &part{}
+	for _, it := range p.items {
+		if kind := it.draft.Kind; kind != instruction.Hold && kind != instruction.Release {
+			next.items = append(next.items, it.standIn())
+		}
+	}
+	return next
 }
 
 func (p *part) add(it *item) {
@@ -73,7 +97,9 @@ func (p *part) add(it *item) {
 	case !p.hasRelease:
 		p.time = max(p.time, at)
 	}
-	p.items, p.hasOther = append(p.items, it), p.hasOther || !slices.Contains(passable, it.draft.Kind)
+	if p.items = append(p.items, it); it.draft.Kind == instruction.Hold {
+		p.heldAt = max(p.heldAt, it.decidedAt())
+	}
 }
 
 // untilAReleaseIsPostdated returns how many of the items may have the time of the last of them.

@@ -36,7 +36,7 @@ type passage struct {
 	kind instruction.Kind
 	// isAhead says that it has left the backlog. isOwnSide says that it is one side of a trade between its sender's own accounts.
 	isAhead, isOwnSide bool
-	// isStandIn says that it only keeps the place of one that is ahead: see leaveGathering.
+	// isStandIn says that it only keeps the place of one in another envelope: see leaveGathering and dating.go.
 	isStandIn bool
 	// place is its number among all that the client has been given.
 	place uint64

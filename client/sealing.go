@@ -113,7 +113,7 @@ func (c *Client) seal(items []*item) (sealed []*item, answers []answer) {
 	if len(items) == 0 || items[0].envelope != nil {
 		return items, answers
 	}
-	dateReleases(items, rule.NoReleaseLiftsALaterHold.HoldsIn(c.ProtocolVersion()))
+	items = dateReleases(items, rule.NoReleaseLiftsALaterHold.HoldsIn(c.ProtocolVersion()))
 	return c.sealByClass(items, make([]*item, 0, len(items)), answers)
 }
 

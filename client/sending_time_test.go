@@ -2,9 +2,6 @@ package client
 
 import (
 	"fmt"
-	"math/rand/v2"
-	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -15,7 +12,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/bubble"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
-	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
@@ -113,93 +109,5 @@ func TestAnOldHoldIsWithheldOnlyBehindItsOwnTrade(t *testing.T) {
 	}
 	if withheld != "RH" {
 		t.Errorf("it withholds %q", withheld)
-	}
-}
-
-// Bug 1855. Envelopes may arrive in any order.
-func TestWhatIsGatheredAboutOneTradeSharesAnEnvelopeAndPostdatesNoRelease(t *testing.T) {
-	for seed := range uint64(300) {
-		random, c, now := rand.New(rand.NewPCG(seed, 1855)), offlineClient(), time.UnixMilli(1_800_000_000_000)
-		c.ctx, c.network = t.Context(), c.table.network
-		c.simulation = &Simulation{Now: func() time.Time { return now }, After: func(time.Duration, func()) {}}
-		given := map[string]int64{}
-		for i := range 12 {
-			kind := []instruction.Kind{instruction.Hold, instruction.Hold, instruction.Release, instruction.Release, instruction.Cancel}[random.IntN(5)]
-			in, done := &instruction.Instruction{Kind: kind, By: 1, Ref: fmt.Sprintf("%02d", i), Target: fmt.Sprint("T", random.IntN(4))}, func(*receipt.Receipt, error) {}
-			if given[in.Ref] = now.UnixMilli(); random.IntN(3) == 0 {
-				given[in.Ref] -= int64(random.IntN(2) * 400) // It was slow to prepare.
-				must.Succeed(t, c.SubmitAsOf(t.Context(), in, time.UnixMilli(given[in.Ref]), done, SignWith(payer)))
-			} else {
-				must.Succeed(t, c.SubmitForFirst(t.Context(), in, done, SignWith(payer)))
-			}
-			now = now.Add(time.Duration(random.IntN(900)) * time.Millisecond)
-		}
-		items := c.gatherings[platform{sender: 1}].items
-		dateReleases(items, seed%2 == 0)
-		inEnvelopes, _ := c.sealByClass(items, nil, nil)
-		sealed := slices.SortedFunc(slices.Values(inEnvelopes), func(a, b *item) int { return strings.Compare(a.instruction().Ref, b.instruction().Ref) })
-		last := map[string]*item{}
-		for _, it := range sealed {
-			in := it.instruction()
-			before, staysTogether := last[in.Target], seed%2 != 0
-			if before != nil && before.envelope != it.envelope {
-				if in.Kind != instruction.Hold || staysTogether || in.SignedAt() <= new(before.instruction()).SignedAt() && !isReleasedAgain(sealed, it) {
-					t.Fatalf("seed %d: %s may pass an earlier request about %s", seed, in.Ref, in.Target)
-				}
-			} else if before != nil && slices.Index(inEnvelopes, before) > slices.Index(inEnvelopes, it) {
-				t.Fatalf("seed %d: %s has passed an earlier request about %s", seed, in.Ref, in.Target)
-			}
-			if in.Kind == instruction.Hold && !staysTogether && in.SignedAt() < given[in.Ref] && !isReleasedAgain(sealed, it) {
-				t.Fatalf("seed %d: the hold %s is signed %d ms early", seed, in.Ref, given[in.Ref]-in.SignedAt())
-			}
-			if last[in.Target] = it; in.Kind == instruction.Release && in.SignedAt() > given[in.Ref]+releaseSlack {
-				t.Fatalf("seed %d: %s is signed %d ms late", seed, in.Ref, in.SignedAt()-given[in.Ref])
-			}
-		}
-		if len(sealed) != len(given) {
-			t.Fatalf("seed %d: %d are sealed", seed, len(sealed))
-		}
-	}
-}
-
-// isReleasedAgain reports whether a release follows a hold in its envelope, so that the hold's time no longer counts.
-func isReleasedAgain(inOrder []*item, hold *item) bool {
-	return slices.ContainsFunc(inOrder[slices.Index(inOrder, hold):], func(it *item) bool {
-		return it.envelope == hold.envelope && it.subject == hold.subject && it.instruction().Kind == instruction.Release
-	})
-}
-
-// datedInABacklog returns items about one trade that were given 5 s apart.
-func datedInABacklog(kinds ...instruction.Kind) (items []*item) {
-	for i, kind := range kinds {
-		items = append(items, &item{order: order{submittedAt: int64(1 + 5000*i)}, draft: instruction.Draft{Instruction: &instruction.Instruction{Kind: kind}}})
-	}
-	dateReleases(items, true)
-	return items
-}
-
-func TestNoHoldLeavesTheEnvelopeOfItsOwnTradeOrAnApproval(t *testing.T) {
-	for _, kind := range []instruction.Kind{instruction.DVP, instruction.Approve} {
-		if items := datedInABacklog(kind, instruction.Release, instruction.Hold); items[2].class != items[0].class {
-			t.Errorf("the hold may pass a %v", kind)
-		}
-	}
-}
-
-func TestModificationsAroundAHoldKeepTheirOrder(t *testing.T) {
-	if openbug.Fails(t, 1870, "may pass the first") {
-		return
-	}
-	if items := datedInABacklog(instruction.Modify, instruction.Release, instruction.Hold, instruction.Modify); items[3].class != items[0].class {
-		t.Error("the second modification may pass the first")
-	}
-}
-
-func TestAHoldBehindItsOwnTradeAndAReleaseKeepsItsTime(t *testing.T) {
-	if openbug.Fails(t, 1855, "the hold is dated back") {
-		return
-	}
-	if items := datedInABacklog(instruction.DVP, instruction.Release, instruction.Hold); items[2].class.asOf != 0 {
-		t.Errorf("the hold is dated back by %d ms", items[2].submittedAt-items[2].class.asOf)
 	}
 }

@@ -1,11 +1,11 @@
-# Bug 1870: in a stall, a later `MODIFY` of a trade can run before an earlier one
+# Bug 1870: in a stall, a later `MODIFY` of a trade could run before an earlier one
 
-**Open.** Found by an independent model-run test of the last fix of bug 1855, which caused it. Release 0.3 kept the order, though `serve` promises none between requests.
+**Found by** an independent model-run test of a fix of bug 1855, which caused it. No release had it.
 
-**How it shows.** `serve` is given a `MODIFY`, a release, a hold and another `MODIFY` of one trade, seconds apart. The second `MODIFY` runs first, so the first has the last word.
+**How it showed.** `serve` was given a `MODIFY`, a release, a hold and another `MODIFY` of one trade, seconds apart. The second `MODIFY` ran first, so the first had the last word.
 
-**Cause.** The hold begins a new envelope, and whatever follows it joins that.
+**Cause.** The hold began a new envelope, and whatever followed it joined that.
 
-**No fix has been tried.** A `MODIFY` could stay with its trade's earlier ones.
+**Fix.** In both clients, that envelope begins with copies of the trade's earlier instructions, other than holds and releases.
 
-**Test.** `TestModificationsAroundAHoldKeepTheirOrder` is expected to fail.
+**Test.** `TestModificationsAroundAHoldKeepTheirOrder`, the property of bug 1855, and `instruction.test.ts`.

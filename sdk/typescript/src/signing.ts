@@ -30,10 +30,11 @@ async function cosign(chainId: Uint8Array, order: Order): Promise<Copy[]> {
 async function sealInParts(chainId: Uint8Array, orders: Order[], version: number): Promise<Copy[]> {
   const most = Math.min(orders.length, ...orders.map((order) => order.mostInEnvelope));
   const copies: Copy[] = [];
+  const seen = new Set<Order>();
   for (const [datedMs, part] of byTime(orders, version)) {
     for (let first = 0; first < part.length; first += most) copies.push(...await sealOrders(chainId, part.slice(first, first + most), datedMs));
   }
-  return copies;
+  return copies.filter(({ order }) => !seen.has(order) && seen.add(order));
 }
 
 /** How much later than its submission a release may be dated. Only a backlog keeps orders for longer. */
@@ -44,21 +45,23 @@ const holdsAreDatedFrom = 5;
 /**
  * byTime parts orders so that no release gets a much later order's time, with which it could lift a hold that came meanwhile.
  * Parts may arrive in any order, so all that is about one trade stays in the earliest. But if the ledger goes by the times of holds,
- * one that follows only such requests needs its own, and whichever comes first, the trade ends on hold. Each has the latest time that it may give.
+ * a later one needs its own, and whichever comes first, the trade ends on hold. It then follows repeats of the trade's other orders,
+ * so that it passes none of them. Each part has the latest time that it may give.
  */
 export function byTime(orders: Order[], version: number): [number, Order[]][] {
   const spans = [{ untilMs: Infinity, orders: [] as Order[] }];
   const spanOf = new Map<string, (typeof spans)[number]>();
-  const hasOther = new Set<string>();
+  const othersOf = new Map<string, Order[]>();
   for (const order of orders) {
     const { terms } = order.instruction;
     if (order.submittedAtMs > spans[spans.length - 1].untilMs) spans.push({ untilMs: Infinity, orders: [] });
     const target = "target" in terms ? terms.target : undefined;
     const subject = (typeof target === "object" ? target.ref : target) || terms.ref;
-    if (terms.kind === "HOLD" && version >= holdsAreDatedFrom && !hasOther.has(subject)) spanOf.delete(subject);
-    if (!["HOLD", "RELEASE", "MODIFY", "CANCEL"].includes(terms.kind)) hasOther.add(subject);
-    const span = spanOf.get(subject) ?? spans[spans.length - 1];
-    spanOf.set(subject, span).get(subject)!.orders.push(order);
+    const [last, others] = [spans[spans.length - 1], othersOf.get(subject) ?? []];
+    const span = terms.kind === "HOLD" && version >= holdsAreDatedFrom ? last : spanOf.get(subject) ?? last;
+    span.orders.push(...(span === spanOf.get(subject) ? [] : others), order);
+    spanOf.set(subject, span);
+    if (terms.kind !== "HOLD" && terms.kind !== "RELEASE") othersOf.set(subject, others).get(subject)!.push(order);
     if (terms.kind === "RELEASE") span.untilMs = Math.min(span.untilMs, order.submittedAtMs + releaseSlackMs);
   }
   return spans.map(({ untilMs, orders: part }) => [untilMs, part]);

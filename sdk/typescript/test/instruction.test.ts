@@ -201,5 +201,12 @@ test("a release is not dated by a much later order, and stays with the others ab
   const orders = [order(0, "RELEASE", "S"), order(500, "APPROVE", "T"), order(5000, "HOLD", "S"), order(5500, "HOLD", "T"), order(6000, "CANCEL", "U")];
   const partsIn = (version: number) => byTime(orders, version).map(([datedMs, part]) => [datedMs, part.map(({ submittedAtMs }) => submittedAtMs)]);
   assert.deepEqual(partsIn(4), [[1000, [0, 500, 5000, 5500]], [Infinity, [6000]]]);
-  assert.deepEqual(partsIn(5), [[1000, [0, 500, 5500]], [Infinity, [5000, 6000]]]);
+  assert.deepEqual(partsIn(5), [[1000, [0, 500]], [Infinity, [5000, 500, 5500, 6000]]]);
+});
+
+// Bugs 1855 and 1870.
+test("a hold keeps its time behind a release, and nothing passes its trade's earlier orders", () => {
+  const orders = ["DVP", "MODIFY", "RELEASE", "HOLD", "MODIFY"].map((kind, i) => (
+    { submittedAtMs: 5000 * i, instruction: { terms: kind === "DVP" ? { kind, ref: "T" } : { kind, ref: `R-${i}`, target: "T" } } }) as unknown as Order);
+  assert.deepEqual(byTime(orders, 5).map(([datedMs, part]) => [datedMs, part.map((order) => orders.indexOf(order))]), [[11_000, [0, 1, 2]], [Infinity, [0, 1, 3, 4]]]);
 });
