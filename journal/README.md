@@ -10,6 +10,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | The newest decisions, of release 0.4 | |
 |---|---|
 | [testing-release-0.4](testing-release-0.4.md) | What each test found, by rank, and how much of that a fix had caused |
+| [strictness-put-back](strictness-put-back.md) | What became of each test that release 0.3 had loosened |
 | [joint-signatures](joint-signatures.md) | A void that covers what was signed together with the sender, and an operation that is done once |
 | [repair-in-ranges](repair-in-ranges.md) | Why repair was slow, and an archive that answers around its gaps |
 | [leads-of-access-and-upgrades](leads-of-access-and-upgrades.md) | What became of each lead of those two tests |
@@ -1226,27 +1227,28 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1852](bugs/bug-1852-a-payment-had-yesterdays-date-after-a-stall.md) | after a stall over the change of day, a payment had the day before as its date | mended |
 | [1853](bugs/bug-1853-an-agent-needed-an-archive-for-its-refs.md) | without an archive the agent stopped paying once the ledger had forgotten its first refs | mended |
 | [1854](bugs/bug-1854-a-repeated-file-scanned-its-history-many-times.md) | with one relay in reach, a repeated file of open trades took minutes | mended |
-| [1855](bugs/bug-1855-serve-reordered-a-hold-and-a-release.md) | `serve` sent a hold and a release of one trade out of order | **open** |
+| [1855](bugs/bug-1855-serve-reordered-a-hold-and-a-release.md) | `serve` sent a hold and a release of one trade out of order | mended |
 | [1856](bugs/bug-1856-skewed-clocks-make-a-first-receipt-late.md) | with clocks at both ends of the tolerance and 30% of stake away, a few receipts are late | **open** |
 | [1857](bugs/bug-1857-a-long-listing-waited-for-ever.md) | a listing whose nodes went away after its first page never ended | mended |
 | [1858](bugs/bug-1858-honest-nodes-paged-pledges-differently.md) | honest nodes ended a page of pledges at different places | mended |
 | [1859](bugs/bug-1859-a-repeated-void-was-forgotten-with-the-first.md) | a repeated void was forgotten with the first | mended |
 | [1860](bugs/bug-1860-an-approvers-void-was-undecided.md) | an approver with a prefix and all accounts got status 3 from an ordinary `void` | mended |
-| [1861](bugs/bug-1861-an-approver-cannot-void-a-cosigners-ref.md) | an approver's `void` of a colleague's cosigner's ref is undecided, though it has worked | **open** |
+| [1861](bugs/bug-1861-an-approver-cannot-void-a-cosigners-ref.md) | an approver's `void` of a colleague's cosigner's ref is undecided, though it has worked | mended |
 | [1862](bugs/bug-1862-many-members-with-many-accounts-were-not-rationed.md) | a flood from many members' many accounts was not rationed | mended |
 | [1863](bugs/bug-1863-a-slow-standby-never-got-its-turn.md) | a standby that took over 4 s to link was thrown out for ever | mended |
 | [1864](bugs/bug-1864-roots-read-took-the-notes.md) | root's `status` took a desk's notes of refusals | mended |
 | [1865](bugs/bug-1865-reads-grew-the-notes.md) | each read of events noted the same refusals again | mended |
 | [1866](bugs/bug-1866-repeated-voids-made-blocks-slow.md) | repeated voids made a block take seconds | mended |
 | [1867](bugs/bug-1867-a-restarts-renewal-leaves-out-a-stand-in.md) | after a restart, `restart lost` doesn't renew a void of a ref that was used | **open** |
-| [1868](bugs/bug-1868-a-failed-void-stops-joint-trades.md) | a user's `void` that fails still stops joint trades under that ref | **open** |
+| [1868](bugs/bug-1868-a-failed-void-stops-joint-trades.md) | a user's `void` that fails still stops joint trades under that ref | mended |
 | [1869](bugs/bug-1869-a-barred-first-machine-stays-beside-a-released-standby.md) | a barred first machine doesn't give way to an approved standby of release 0.3 | **open** |
-| [1870](bugs/bug-1870-a-later-modification-passes-an-earlier-one.md) | in a stall, a later `MODIFY` of a trade can run before an earlier one | **open** |
+| [1870](bugs/bug-1870-a-later-modification-passes-an-earlier-one.md) | in a stall, a later `MODIFY` of a trade could run before an earlier one | mended |
 | [1910](bugs/bug-1910-a-shared-scan-raced-with-its-watcher.md) | a shared scan raced with the inquiry's watcher | mended |
 | [1920](bugs/bug-1920-a-holds-face-amount-went-unchecked.md) | a hold's face amount went unchecked if the bond's unit had never been read | mended |
 | [1921](bugs/bug-1921-a-statement-of-a-retired-table-was-taken.md) | clients took a statement of positions that a retired table had signed | mended |
 | [1922](bugs/bug-1922-a-modified-trade-stopped-failing.md) | a trade that was modified after its cut-off was listed as awaiting its date | mended |
 | [1930](bugs/bug-1930-a-payment-sent-again-before-its-funding.md) | a payment that is sent again before what funded it is refused for good | **open** |
+| [1960](bugs/bug-1960-a-returned-locks-principal-was-confirmed-twice.md) | the gateway confirmed the principal of a returned lock twice | mended |
 
 | What no design can mend | |
 |---|---|

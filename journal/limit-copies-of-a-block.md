@@ -1,6 +1,6 @@
 # Limit: a block can't be on more stake than an outage leaves
 
-**Known issue.** If ledger nodes with the ledger share of stake, which is 42% of all stake by default and 67% at most, are malicious or lose `ledger/` while the others lack the newest blocks, desks hold receipts for blocks that no ledger node has, and the chain stops until a copy turns up.
+**Known issue.** The figures here are those of protocol version 3. From version 4 the share is [37.5%](../docs/specification/protocol.md). If ledger nodes with the ledger share of stake, which is 42% of all stake by default and 67% at most, are malicious or lose `ledger/` while the others lack the newest blocks, desks hold receipts for blocks that no ledger node has, and the chain stops until a copy turns up.
 Keep relays' disks independent of each other, and run observers: [any copy gets the chain going](../docs/recovery.md#lost-blocks).
 
 Let `S` be the stake that stores blocks, `a` the stake that may be offline, `f` the malicious stake, and `d` the honest stake that loses its disks.

@@ -71,9 +71,6 @@ func TestAnApproversVoidOfWhatAwaitsApprovalStopsJointSignatures(t *testing.T) {
 }
 
 func TestAnApproverCanVoidAColleaguesCosignersRef(t *testing.T) {
-	if openbug.Fails(t, 1861, "not one that this user may use") {
-		return
-	}
 	_, expect := openDesk(t)
 	addUser(expect, "anna", "--role instruct --prefix A-")
 	addUser(expect, "bea", "--role approve --prefix B-")
@@ -83,9 +80,6 @@ func TestAnApproverCanVoidAColleaguesCosignersRef(t *testing.T) {
 }
 
 func TestAVoidThatFailsStopsNoJointTrade(t *testing.T) {
-	if openbug.Fails(t, 1868, `want "outcome settled"`) {
-		return
-	}
 	_, expect := openDesk(t)
 	expect(fundBuyer, "outcome settled", "")
 	addUser(expect, "anna", "--role instruct")

@@ -91,9 +91,12 @@ func (x *execution) void(p *state.Prepared) instruction.Outcome {
 
 // standInForVoid is for a Reserve: see instruction.UntilStopsJoint.
 func (x *execution) standInForVoid(p *state.Prepared, target refs.Name) instruction.Outcome {
-	// An approver may void a colleague's instruction that awaits approval, and may ask again once it has.
-	if !x.users.MayUse(&p.Instruction, target.Ref, x.block.Time) && !x.vetting.MayCancel(p) &&
-		!(x.users.IsApprover(&p.Instruction, x.block.Time) && x.refs.RemembersVoid(target)) {
+	// What awaits approval is voided only by a key that may cancel it, whatever its prefix. An approver may ask again once it has.
+	awaits, may := x.vetting.AwaitsUnder(p)
+	if !may && !(awaits && p.Until == instruction.UntilStopsJoint) {
+		may = x.users.MayUse(&p.Instruction, target.Ref, x.block.Time) || x.users.IsApprover(&p.Instruction, x.block.Time) && x.refs.RemembersVoid(target)
+	}
+	if !may {
 		return instruction.NotOpen
 	}
 	if p.Until == instruction.UntilStopsJoint {

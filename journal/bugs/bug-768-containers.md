@@ -10,4 +10,4 @@ We set no `GOMEMLIMIT`: a relay's two processes share one limit, and near it Go 
 
 **Left.** A returning validator goes by the machine's idle cores in timing its ledger node's start, whatever its quota. Nothing ran under a real limit, or in a real container.
 
-**Test.** `TestAKeysGroupMayReadItOnlyOnAReadOnlyMount`, which needs root for its mount, and `TestTheTightestLimitsOfTheControlGroupsCount`. No test covers the collector's use of the limit.
+**Test.** `TestAKeysGroupMayReadItOnlyOnAReadOnlyMount`, which needs root for its mount, and `TestTheTightestLimitsOfTheControlGroupsCount`. `TestTheCollectorKeepsToTheBudgetUnlessTheOperatorHasSetALimit` has the collector's use of it.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"regexp"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -215,6 +216,30 @@ func TestThePrincipalOfALockedBondIsAnnouncedWithItsTrade(t *testing.T) {
 	}
 	if lacking := messagetest.Lacks(said, "in favour of the receiver", "<SctiesSttlmTxId>LOCKED<", "<Cd>TRAN<", "<SubFmlyCd>REDM<"); lacking != "" {
 		t.Errorf("no %s in\n%s", lacking, o.summary())
+	}
+	o.validate()
+}
+
+// Bug 1960.
+func TestThePrincipalOfAReturnedLockIsConfirmedOnceToEachAccount(t *testing.T) {
+	o := inMemory(t)
+	side := ledgertest.Locked(o.purchase("LOCKED", 100), 3)
+	side.Currency, side.Amount = "", 0
+	for _, side.Kind = range []instruction.Kind{instruction.DeliverFree, instruction.ReceiveFree} {
+		o.offerAndSettle(side)
+	}
+	o.offer(instruction.Instruction{Kind: instruction.Repay, Ref: "P", From: side.From, ISIN: bond, Quantity: 100, Currency: "USD", Amount: 1_00}, 0, 3)
+	o.settle()
+	before := len(o.received)
+	o.offerAndSettle(instruction.Instruction{Kind: instruction.Cancel, Ref: "END", By: 3, Target: "LOCKED", TargetSender: new(uint64(1))})
+	var said []string
+	for _, reply := range o.received[before:] {
+		if found := regexp.MustCompile(`(?s)xsd:(sese\.032|sese\.025).*<CdtDbtInd>(\w+)<`).FindSubmatch(reply.data); found != nil {
+			said = append(said, string(found[1])+" "+string(found[2]))
+		}
+	}
+	if want := []string{"sese.032 CRDT", "sese.025 CRDT", "sese.032 DBIT", "sese.025 DBIT"}; !slices.Equal(said, want) {
+		t.Errorf("it says %q, want %q, in\n%s", said, want, o.summary())
 	}
 	o.validate()
 }

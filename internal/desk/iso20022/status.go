@@ -56,7 +56,7 @@ func (d *Desk) reportSide(r *receipt.Receipt, source *Message, background Backgr
 		return []Reply{shown(&asPayment(r).Instruction).announceClaim(r, background.ClosesRepo)}
 	} else if isProceedsOfLock(&r.Instruction) && previous == 0 { // It settles at once, and nothing else would name its trade.
 		background.Previous = instruction.AwaitingLink
-		return append([]Reply{d.trade(&asPayment(r).Instruction, source).announceClaim(r, false)}, d.Report(r, source, background)...)
+		return append([]Reply{shown(&asPayment(r).Instruction).announceClaim(r, false)}, d.reportSide(r, source, background, toPayer)...)
 	} else if r.Instruction.Kind == instruction.Claim {
 		r, previous = asPayment(r), instruction.AwaitingLink
 	}

@@ -12,10 +12,12 @@ import (
 )
 
 // onBusyCores has 20 validators share four cores, which their load nearly fills.
-func onBusyCores(faults ...workload.Fault) Play {
+func onBusyCores(faults ...workload.Fault) Play { return onCoresWithRowsOf(31, faults...) }
+
+func onCoresWithRowsOf(weight float64, faults ...workload.Fault) Play {
 	play := playOf(20, 12*time.Second, faults...)
 	play.Parameters, play.Deployment = withRelays(20), Deployment{Computers: 1, Cores: 4, Slowness: 1.5, Spread: 1}
-	play.Costs.Weigh(31)
+	play.Costs.Weigh(weight)
 	return play
 }
 
@@ -38,30 +40,49 @@ func expectOnTimeInSpiteOf(t *testing.T, bug int, play Play, atZero func(*world)
 	}
 }
 
-// The strangers are played only as the quarter of a core that each relay's API allows them.
-func TestRowsAreOnTimeOnBusyCoresWhileStrangersFloodEveryRelay(t *testing.T) {
-	outage := workload.Fault{At: 1_000, Action: workload.Kill, Validators: []int{0, 1, 2, 3, 4, 5}}
-	expectOnTimeInSpiteOf(t, 46, onBusyCores(outage), func(w *world) {
-		const step = 10 * time.Millisecond
-		for _, m := range w.machines[len(outage.Validators):] {
-			strangers := m.ledgerNode.program.NewQueue()
-			for at := time.Duration(0); at < grace; at += step {
-				w.after(at, func() { strangers.Run(step/4, func() {}) })
-			}
+// Each of these strikes six of twenty validators.
+var (
+	outageOfSix = workload.Fault{At: 1_000, Action: workload.Kill, Validators: []int{0, 1, 2, 3, 4, 5}}
+	sixCensors  = workload.Fault{At: 1_000, Action: workload.Byzantine, Behaviour: workload.Censor, Validators: outageOfSix.Validators}
+	cutOfSix    = workload.Fault{At: 3_000, Action: workload.Partition, OneWay: true, Sides: [][]int{outageOfSix.Validators, {6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19}}}
+)
+
+// floodTheRest plays strangers only as the quarter of a core that each relay's API allows them.
+func floodTheRest(w *world) {
+	const step = 10 * time.Millisecond
+	for _, m := range w.machines[len(outageOfSix.Validators):] {
+		strangers := m.ledgerNode.program.NewQueue()
+		for at := time.Duration(0); at < grace; at += step {
+			w.after(at, func() { strangers.Run(step/4, func() {}) })
 		}
-	})
+	}
+}
+
+func TestRowsAreOnTimeOnBusyCoresWhileStrangersFloodEveryRelay(t *testing.T) {
+	expectOnTimeInSpiteOf(t, 46, onBusyCores(outageOfSix), floodTheRest)
 }
 
 func TestRowsAreOnTimeOnBusyCoresAsAOneWayCutBegins(t *testing.T) {
-	play := onBusyCores()
-	all := play.Workload.Everyone()
-	cut := workload.Fault{At: 3_000, Action: workload.Partition, OneWay: true, Sides: [][]int{all[:6], all[6:]}}
-	expectOnTimeInSpiteOf(t, 298, play, func(*world) {}, cut)
+	expectOnTimeInSpiteOf(t, 298, onBusyCores(), func(*world) {}, cutOfSix)
 }
 
 func TestRowsAreOnTimeOnBusyCoresUnderCensorship(t *testing.T) {
-	censors := workload.Fault{At: 1_000, Action: workload.Byzantine, Behaviour: workload.Censor, Validators: []int{0, 1, 2, 3, 4, 5}}
-	expectOnTimeInSpiteOf(t, 299, onBusyCores(), func(*world) {}, censors)
+	expectOnTimeInSpiteOf(t, 299, onBusyCores(), func(*world) {}, sixCensors)
+}
+
+// Bugs 46, 298 and 299 first showed with this lighter load.
+func TestTheSameTroublesMakeNoRowLateWithLighterRows(t *testing.T) {
+	testkit.Slow(t)
+	t.Parallel()
+	for _, trouble := range []workload.Fault{outageOfSix, cutOfSix, sixCensors} {
+		w := must.Get(onCoresWithRowsOf(18, trouble).newWorld(2))
+		if trouble.Action == workload.Kill {
+			w.play.atZero = func() { floodTheRest(w) }
+		}
+		if got := must.Get(w.play.run()); got.Late+got.Unanswered > 0 {
+			t.Errorf("with a %s, %d rows are late and %d unanswered", trouble.Action, got.Late, got.Unanswered)
+		}
+	}
 }
 
 // Fifty leaves with 10% of stake equivocate, and two relays with 8% lie and flood.
@@ -125,8 +146,7 @@ func TestCensorsMakeNoRowLateOnBusyCoresWhoeverProposes(t *testing.T) {
 	if openbug.MayFail(t, 299, "rows are late") {
 		return
 	}
-	censors := workload.Fault{At: 1_000, Action: workload.Byzantine, Behaviour: workload.Censor, Validators: []int{0, 1, 2, 3, 4, 5}}
-	if got := must.Get(onBusyCores(censors).Run(6)); got.Late > 0 {
+	if got := must.Get(onBusyCores(sixCensors).Run(6)); got.Late > 0 {
 		t.Errorf("%d rows are late, and one waits %v", got.Late, got.Worst)
 	}
 }

@@ -106,6 +106,12 @@ func TestAReceiptOutlastsTheDisksOfTheOnlyLedgerNodesThatWorked(t *testing.T) {
 	}
 }
 
+// The promise is for all that is under 37.5%.
+func TestAReceiptOutlastsTheDisksOfJustUnderThePromisedStake(t *testing.T) {
+	stakes := slices.Concat([]uint64{1498}, slices.Repeat([]uint64{1000}, 13), []uint64{502}, slices.Repeat([]uint64{500}, 10))
+	loseTheOnlyLedgerNodesThatWorked(t, unstartedIn(t, genesis.NewestVersion, withRelays(15), stakes...).warmUp(), 7)
+}
+
 func loseTheOnlyLedgerNodesThatWorked(t *testing.T, w *world, working int) {
 	until := w.now + 30*time.Second
 	var keepIdle func()

@@ -303,7 +303,7 @@ func TestAnOutageKeepsTheWaitThoughOneNeededComputerIsFull(t *testing.T) {
 	}
 	play := smallPlay(30*time.Second, workload.Fault{At: 2_000, Action: workload.Kill, Validators: []int{0, 1, 2}})
 	play.Cores, play.Spread = 1, 8
-	play.Costs.Weigh(130)
+	play.Costs.Weigh(100)
 	if got := must.Get(play.Run(1)); got.Late+got.Unanswered > 0 {
 		t.Errorf("%d rows are late and %d unanswered", got.Late, got.Unanswered)
 	}

@@ -35,10 +35,21 @@ func TestRandomRefsAreOnTimeOnBusyCoresThoughTheLedgerKeepsFew(t *testing.T) {
 	if openbug.Fails(t, 286, "rows are late") {
 		return
 	}
+	expectRandomRefsOnTimeOnBusyCores(t, 30)
+}
+
+// Bug 286 first showed with this lighter load.
+func TestRandomRefsAreOnTimeWithLighterRowsThoughTheLedgerKeepsFew(t *testing.T) {
+	testkit.Slow(t)
+	t.Parallel()
+	expectRandomRefsOnTimeOnBusyCores(t, 20)
+}
+
+func expectRandomRefsOnTimeOnBusyCores(t *testing.T, weight float64) {
 	for seed := uint64(1); seed <= 8 && !t.Failed(); seed++ {
 		play := forgetfulPlay()
 		play.Deployment = Deployment{Computers: 1, Cores: 2, Slowness: 1.5, Spread: 1}
-		play.Costs.Weigh(30)
+		play.Costs.Weigh(weight)
 		if got := must.Get(play.Run(seed)); got.Late > 0 {
 			t.Errorf("with seed %d, %d rows are late, and one waits %v", seed, got.Late, got.Worst)
 		}

@@ -186,8 +186,17 @@ func TestABareQuorumWhoseClocksAreFarApartResumesWithinFiveSecondsOfAPartition(t
 	if openbug.Fails(t, 130, "the first receipt took") {
 		return
 	}
-	for seed := range uint64(24) { // In version 3 a Check needs the smallest validator too.
-		w := must.Get(Study{Stakes: []uint64{3300, 3300, 3300, 100}, Parameters: withRelays(4), Version: genesis.Version3}.world(seed)).warmUp()
+	resumeAfterAPartitionWithClocksFarApart(t, genesis.Version3) // There a Check needs the smallest validator too.
+}
+
+func TestTheSameHoldsOfAPartitionInTheNewestVersion(t *testing.T) {
+	t.Parallel()
+	resumeAfterAPartitionWithClocksFarApart(t, genesis.NewestVersion)
+}
+
+func resumeAfterAPartitionWithClocksFarApart(t *testing.T, version genesis.Version) {
+	for seed := range uint64(24) {
+		w := must.Get(Study{Stakes: []uint64{3300, 3300, 3300, 100}, Parameters: withRelays(4), Version: version}.world(seed)).warmUp()
 		w.drop(stake.SetOf(0), true)
 		resetClocks(w, w.machines[1:3], 5*time.Minute)
 		w.run(4 * time.Second)

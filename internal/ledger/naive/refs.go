@@ -278,7 +278,8 @@ func (n *Ledger) reserveRef(in instruction.Instruction, now int64) instruction.O
 	if in.Until <= instruction.UntilAsksJoint && target.member == in.By && rule.AVoidCoversJointSignatures.HoldsIn(n.protocol) {
 		sender := signersOf(in)[0]
 		isOwn := strings.HasPrefix(target.ref, n.users[sender].Prefix) || sender.hasMadeUp(target.ref)
-		if !isOwn && !n.mayTurnDown(in) && !(n.users[sender].Role >= instruction.Approver && n.refs.voided[in.By].has(target.ref)) {
+		isOwn = isOwn || n.users[sender].Role >= instruction.Approver && n.refs.voided[in.By].has(target.ref)
+		if w := n.waitingUnder(target); !n.mayEnd(w, sender) && (!isOwn || w != nil && in.Until == instruction.UntilStopsJoint) {
 			return instruction.NotOpen
 		}
 		if in.Until == instruction.UntilStopsJoint {

@@ -115,7 +115,22 @@ func (n *Ledger) hasEnough(w *Waiter) bool {
 
 // mayTurnDown reports whether a CANCEL ends an instruction that awaits approval.
 func (n *Ledger) mayTurnDown(cancel instruction.Instruction) bool {
-	w, k := n.waitingTarget(cancel), signersOf(cancel)[0]
+	return n.mayEnd(n.waitingTarget(cancel), signersOf(cancel)[0])
+}
+
+// waitingUnder returns what awaits approval under its sender's ref, or else the first that has it as a cosigner's.
+func (n *Ledger) waitingUnder(ref name) *Waiter {
+	at := slices.IndexFunc(n.Waiting, func(w Waiter) bool { return nameOf(w.Instruction) == ref })
+	if at < 0 {
+		at = slices.IndexFunc(n.Waiting, func(w Waiter) bool { return w.RefOf(ref.member) == ref.ref })
+	}
+	if at < 0 || n.now > n.Waiting[at].Expiry {
+		return nil
+	}
+	return &n.Waiting[at]
+}
+
+func (n *Ledger) mayEnd(w *Waiter, k keyName) bool {
 	return w != nil && slices.ContainsFunc(signersOf(w.Instruction), func(signer keyName) bool {
 		return n.holderOf(signer) == n.holderOf(k) || !n.signsAsRoot(signer) && n.couldApprove(k, signer, w.Instruction)
 	})

@@ -135,26 +135,33 @@ func (x *Run) end(w *waiter, ending instruction.Outcome) {
 	x.CreditWatcher.NoteEnding(w.Newest.Key, false)
 }
 
-// Cancel cancels the target if MayCancel, and reports whether it did.
+// Cancel cancels the target if that awaits approval and the key may, and reports whether it did.
 func (x *Run) Cancel(p *state.Prepared) bool {
-	may := x.MayCancel(p)
+	if x.register.byRef.Len() == 0 {
+		return false
+	}
+	w := x.targetOf(p)
+	may := w != nil && x.mayCancel(w, p)
 	if may {
-		x.end(x.targetOf(p), instruction.Cancelled)
+		x.end(w, instruction.Cancelled)
 	}
 	return may
 }
 
-// MayCancel reports whether the target awaits approval, and the key has signed it or could approve it for one that has.
+// AwaitsUnder reports whether what the sender has signed under the target, which is its own ref, awaits approval, and whether the key may cancel that.
+func (x *Run) AwaitsUnder(p *state.Prepared) (awaits, mayCancel bool) {
+	w := x.register.usingRef(instruction.KeyOfRef(p.TargetName()))
+	awaits = w != nil && x.Time <= w.terms.Expiry
+	return awaits, awaits && x.mayCancel(w, p)
+}
+
+// mayCancel reports whether a request's key has signed a waiter, or could approve it for one that has.
 // What a root has signed, no other key may cancel, or a stolen root could put off its own revoking.
-func (x *Run) MayCancel(p *state.Prepared) bool {
-	if x.register.byRef.Len() == 0 {
-		return false
-	}
-	w, version := x.targetOf(p), p.Signatures[0].KeyVersion
-	mayCancel := func(s instruction.Signature) bool {
+func (x *Run) mayCancel(w *waiter, p *state.Prepared) bool {
+	version := p.Signatures[0].KeyVersion
+	return slices.ContainsFunc(w.terms.Signatures, func(s instruction.Signature) bool {
 		return s.Member == p.By && (x.isSameKey(s.KeyVersion, version) || !x.signedAsRoot(p.By, s.KeyVersion) && x.mayApprove(w, p.By, s.KeyVersion, version))
-	}
-	return w != nil && slices.ContainsFunc(w.terms.Signatures, mayCancel)
+	})
 }
 
 // cancelSigned cancels what a member has signed with the keys from one version to another.

@@ -34,6 +34,8 @@ type queue struct {
 	// version in between.
 	byExpiry, byMember btree.Tree[[2]uint64, *waiter]
 	byKey              btree.Tree[[3]uint64, *waiter]
+	// byCosignerRef is by the key of each ref that a cosigner has signed under, and number.
+	byCosignerRef btree.Tree[[3]uint64, *waiter]
 	// releases has the waiting releases, by their sender, their target's key and their number.
 	releases btree.Tree[[4]uint64, *waiter]
 	// partners has the waiters with a link of the kind with, by that ref's key, their sending user and their number.
@@ -46,7 +48,7 @@ type queue struct {
 const allKeys = math.MaxUint64
 
 func (q *queue) fork() queue {
-	return queue{q.byRef.Fork(), q.byExpiry.Fork(), q.byMember.Fork(), q.byKey.Fork(), q.releases.Fork(), q.partners.Fork(), q.sent.Fork(), q.numbered}
+	return queue{q.byRef.Fork(), q.byExpiry.Fork(), q.byMember.Fork(), q.byKey.Fork(), q.byCosignerRef.Fork(), q.releases.Fork(), q.partners.Fork(), q.sent.Fork(), q.numbered}
 }
 
 func wordsOf(key instruction.RefKey) [2]uint64 {
@@ -56,6 +58,23 @@ func wordsOf(key instruction.RefKey) [2]uint64 {
 func (w *waiter) releaseKey() [4]uint64 {
 	target := wordsOf(instruction.KeyOfRef(w.terms.TargetName()))
 	return [4]uint64{w.terms.By, target[0], target[1], w.number}
+}
+
+func (w *waiter) cosignerKey(s instruction.Signature) [3]uint64 {
+	ref := wordsOf(instruction.KeyOfRef(s.Member, s.Ref))
+	return [3]uint64{ref[0], ref[1], w.number}
+}
+
+// usingRef returns the waiter that a member has sent or cosigned under one of its refs, or nil.
+func (q *queue) usingRef(key instruction.RefKey) *waiter {
+	ref := wordsOf(key)
+	if w := q.byRef.Get(ref); w != nil {
+		return w
+	}
+	if first, found := q.byCosignerRef.Seek([3]uint64{ref[0], ref[1]}); found && [2]uint64(first[:]) == ref {
+		return q.byCosignerRef.Get(first)
+	}
+	return nil
 }
 
 func (w *waiter) partnerKey() [4]uint64 {
@@ -88,6 +107,9 @@ func (q *queue) file(w *waiter) {
 			q.byMember.Put([2]uint64{s.Member, w.number}, w)
 		}
 		q.byKey.Put([3]uint64{s.Member, s.KeyVersion, w.number}, w)
+		if s.Ref != "" {
+			q.byCosignerRef.Put(w.cosignerKey(s), w)
+		}
 	}
 }
 
@@ -108,6 +130,9 @@ func (q *queue) remove(w *waiter) {
 	for _, s := range w.terms.Signatures {
 		q.byMember.Remove([2]uint64{s.Member, w.number})
 		q.byKey.Remove([3]uint64{s.Member, s.KeyVersion, w.number})
+		if s.Ref != "" {
+			q.byCosignerRef.Remove(w.cosignerKey(s))
+		}
 	}
 	q.count(w, -1)
 }
