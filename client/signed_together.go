@@ -25,6 +25,8 @@ type JointAnswer struct {
 	MayHaveEntered bool
 	// IsRuledOut says that none has ever entered.
 	IsRuledOut bool
+	// StandIn is the receipt of the Reserve that has answered in a Void's place, or nil. If a restart gives it up, void the ref again.
+	StandIn *receipt.Receipt
 	// Err says that there is no answer, and that nothing may have been stopped.
 	Err error
 }
@@ -106,7 +108,9 @@ func (c *Client) answerOfStandIn(r *receipt.Receipt, err error) JointAnswer {
 	case err != nil:
 		return JointAnswer{Err: err}
 	case r.Outcome == instruction.Settled || r.Outcome == instruction.NotPermitted:
-		return c.jointAnswer(r.Outcome == instruction.NotPermitted)
+		answer := c.jointAnswer(r.Outcome == instruction.NotPermitted)
+		answer.StandIn = r
+		return answer
 	case r.Outcome == instruction.NotOpen:
 		return JointAnswer{Err: errNotThisKeysRef}
 	}

@@ -25,4 +25,4 @@
 - A limited user learns whether her firm has jointly signed a ref that she could use herself. An approver learns which refs it has voided, and the same of those.
 - An undated joint signature, with `signed_at` 0, stays `cancelled` below a forgotten void's floor. That is meant: nothing shows that it is later than the void. A date or `--cosigner-ref` gets past it.
 
-**What it rests on.** A forgotten void stops signatures by their own time. So one escapes only if its clock was fast by more than it takes to forget the void: the member's own share of later voids, 11,650 with 180 members, and 2 million of the network's refs. A restart that loses a stand-in doesn't renew it, as it does a `VOID`, so run `void` again.
+**What it rests on.** A forgotten void stops signatures by their own time. So one escapes only if its clock was fast by more than it takes to forget the void: the member's own share of later voids, 11,650 with 180 members, and 2 million of the network's refs. A stand-in that a restart loses is renewed from the desk's notes (bug 1867).

@@ -43,7 +43,8 @@ ref has had on the kept chain.
 Lost refusals, voids, holds and cancellations are listed apart, and a file is written that renews them. Submit that file
 first: otherwise a line that was refused could settle beside the one that you sent in its place. Then send the rest again
 under the same refs, once what funded it has settled again.
-Only receipts show what was stopped, so give all that you have. An export has only movements.`,
+Only receipts show what was stopped, so give all that you have. An export has only movements. The void of a ref that was
+used already is renewed from the notes beside handovers.json.`,
 		Example: "  tidewater restart lost --key desk.key monday.jsonl gateway/receipts movements.csv",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, paths []string) error {
@@ -56,6 +57,10 @@ Only receipts show what was stopped, so give all that you have. An export has on
 					return err
 				}
 				losses.Show = d.names.Receipt
+				voided, err := d.refusals.UndoneStandIns(signer.Member)
+				if losses.AddVoids(voided); err != nil { // The holds can't wait for that.
+					d.warn(fmt.Errorf("the voids of refs that were used already are left out: %w", err))
+				}
 				r := &records{verification: verification{verifier: c.Verifier()}, losses: losses, report: lossReport{Statements: []string{}}}
 				for _, path := range paths {
 					if err := filepath.WalkDir(path, r.visit); err != nil {

@@ -6,11 +6,13 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/cli/clitest"
+	"github.com/tidewater-clearing/tidewater/internal/desk/statement"
 	"github.com/tidewater-clearing/tidewater/internal/testkit"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
@@ -197,5 +199,31 @@ func TestANetworkIsRestartedAtItsOriginAndLaterFromBeforeAHandoverAndARestart(t 
 	d.succeed("verify kept.json")
 	if exported := d.succeed("export --key members/3.key"); strings.Count(exported, "UNDONE") != 1 || strings.Contains(exported, "LATER") {
 		t.Error(exported)
+	}
+}
+
+// Bug 1867.
+func TestAfterARestartTheVoidOfAUsedRefIsRenewed(t *testing.T) {
+	testkit.Slow(t)
+	d := foundDisaster(t, 250, 25, 25, 25, 25)
+	d.start(d.homes...)
+	const key = " --key members/3.key"
+	for _, ref := range []string{"TYPED", "FILED"} {
+		d.succeed("pay --from 3/1 --to 4/1 --currency USD --amount 10000001 --wait-if-short --no-wait --timeout 3m --ref " + ref + key)
+		d.succeed("cancel --target " + ref + key)
+	}
+	clitest.WriteText(t, d.dir, "voids.csv", "ref,kind\nFILED,VOID\n")
+	d.restartFromBackup(func() {
+		d.succeed("void --ref TYPED --receipt void.json --timeout 3m" + key)
+		d.succeed("submit voids.csv" + key)
+	})
+	d.succeed("pay --ref FIRST --from 3/1 --to 4/1 --currency USD --amount 1 --timeout 3m" + key)
+	_, report := d.lost(3, "void.json")
+	if !slices.Equal(report.Renewal.Lines, []statement.RenewalLine{{Kind: "VOID", Ref: "FILED"}, {Kind: "VOID", Ref: "TYPED"}}) {
+		t.Fatalf("the renewal is %+v", report.Renewal)
+	}
+	d.succeed("submit " + report.RenewalFile + " --exact-refs" + key)
+	if _, report := d.lost(3, "void.json"); report.RenewalFile != "" {
+		t.Errorf("the second renewal is %+v", report.Renewal)
 	}
 }

@@ -339,6 +339,9 @@ func (f *fileSubmission) judgeVoids(ctx context.Context, c *client.Client, began
 			ctx, cancel := context.WithTimeout(ctx, f.timeout)
 			verdicts[place] = j.void(ctx, receipts[i], joint[i])
 			cancel()
+			if _, isInLinesPlace := f.undone[answers[place].Index]; !isInLinesPlace && !errors.Is(verdicts[place], errNotVoided) {
+				f.refusals.NoteStandIn(f.refused, joint[i].StandIn)
+			}
 		}
 	}
 	return verdicts

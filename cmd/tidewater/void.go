@@ -11,6 +11,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/cli"
+	"github.com/tidewater-clearing/tidewater/internal/desk/receiptfile"
 )
 
 type voiding struct {
@@ -71,7 +72,12 @@ func (v *voiding) void(command *cobra.Command) error {
 		}
 		j := newJudge(ctx, v.timeout, c, signer, v.ref)
 		j.meansOwnRefs = v.ownRefs
-		verdict := j.void(ctx, r, c.StopJoint(ctx, signer, began, r)[0])
+		joint, noted := c.StopJoint(ctx, signer, began, r)[0], receiptfile.Batch{}
+		verdict := j.void(ctx, r, joint)
+		if !errors.Is(verdict, errNotVoided) {
+			v.refusals.NoteStandIn(noted, joint.StandIn)
+			v.saveRefusals(noted)
+		}
 		if verdict != nil && !errors.Is(verdict, errNotVoided) { // To print its "cancelled" would mislead.
 			return errors.Join(verdict, saveJSON(v.receipt, r))
 		}

@@ -2,10 +2,12 @@ package receiptfile
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -25,8 +27,8 @@ type Refusals struct {
 	verifier  *receipt.Verifier
 
 	mutex sync.Mutex
-	// undone has what has been read, by sender and ref. That can't grow, since no client lives through a restart.
-	undone map[uint64]map[string]instruction.Outcome
+	// undone has what has been read, by sender. That can't grow, since no client lives through a restart.
+	undone map[uint64]*undoneNotes
 	saved  map[savedNote]bool
 }
 
@@ -38,17 +40,31 @@ type savedNote struct {
 // mostSaved bounds the memory of saved notes, at about 40 MB.
 const mostSaved = 1 << 18
 
-// A refusal says that a ref had ended unsettled, on a chain that had had some restarts.
-type refusal struct {
+// A note says that a ref had ended unsettled, or else that a request had acted on it, on a chain that had had some restarts.
+type note struct {
 	Ref      string              `json:"ref"`
-	Outcome  instruction.Outcome `json:"outcome"`
+	Outcome  instruction.Outcome `json:"outcome,omitzero"`
+	Request  string              `json:"request,omitzero"`
 	Height   uint64              `json:"height"`
 	Restarts int                 `json:"restarts"`
 }
 
+const requestVoid = "void"
+
+func (n note) isBefore(other note) bool {
+	return cmp.Or(cmp.Compare(n.Restarts, other.Restarts), cmp.Compare(n.Height, other.Height)) < 0
+}
+
+// undoneNotes are those of one sender's that a restart may have given up, by ref.
+type undoneNotes struct {
+	refused map[string]instruction.Outcome
+	// voided has the last void of each ref, unless that stands.
+	voided map[string]note
+}
+
 // RefusalsIn touches no file. The verifier is that of the desk's client.
 func RefusalsIn(directory string, verifier *receipt.Verifier) *Refusals {
-	return &Refusals{directory: directory, verifier: verifier, undone: map[uint64]map[string]instruction.Outcome{}, saved: map[savedNote]bool{}}
+	return &Refusals{directory: directory, verifier: verifier, undone: map[uint64]*undoneNotes{}, saved: map[savedNote]bool{}}
 }
 
 func (r *Refusals) pathOf(sender uint64) string {
@@ -66,16 +82,25 @@ type Batch map[uint64][]byte
 
 // Note adds a receipt to a batch, if it is a refusal or has cancelled a trade.
 func (r *Refusals) Note(batch Batch, of *receipt.Receipt) {
-	add := func(sender uint64, ref string, outcome instruction.Outcome) {
-		line, _ := json.Marshal(refusal{ref, outcome, of.Height, r.verifier.Confirmed()}) // Can't fail: it is all text and numbers.
-		batch[sender] = append(append(batch[sender], line...), '\n')
-	}
 	if in := &of.Instruction; IsRefusal(of) {
-		add(in.Sender(), in.Ref, of.Outcome)
+		r.add(batch, in.Sender(), of, note{Ref: in.Ref, Outcome: of.Outcome})
 	} else if in.Kind == instruction.Cancel && of.Outcome == instruction.Settled && !in.ClosingLeg {
 		sender, ref := in.TargetName()
-		add(sender, ref, instruction.Cancelled)
+		r.add(batch, sender, of, note{Ref: ref, Outcome: instruction.Cancelled})
 	}
+}
+
+// NoteStandIn adds the void of a ref that was used already, which that ref's own receipt doesn't show. standIn may be nil.
+func (r *Refusals) NoteStandIn(batch Batch, standIn *receipt.Receipt) {
+	if standIn != nil {
+		r.add(batch, standIn.Instruction.Sender(), standIn, note{Ref: standIn.Instruction.Target, Request: requestVoid})
+	}
+}
+
+func (r *Refusals) add(batch Batch, sender uint64, of *receipt.Receipt, noted note) {
+	noted.Height, noted.Restarts = of.Height, r.verifier.Confirmed()
+	line, _ := json.Marshal(noted) // Can't fail: it is all text and numbers.
+	batch[sender] = append(append(batch[sender], line...), '\n')
 }
 
 // Save returns once a batch is on disk.
@@ -137,34 +162,54 @@ func (r *Refusals) Undone(in *instruction.Instruction) (_ instruction.Outcome, i
 	if r.verifier.Confirmed() == 0 || in.Kind == instruction.Void {
 		return 0, false, nil
 	}
+	undone, err := r.undoneOf(in.Sender())
+	if err != nil && (in.Kind == instruction.Hold || in.Kind == instruction.Cancel) { // These pay nothing, and can't wait.
+		return 0, false, nil
+	} else if err != nil {
+		return 0, false, err
+	}
+	outcome, isUndone := undone.refused[in.Ref]
+	return outcome, isUndone, nil
+}
+
+// UndoneStandIns returns the refs whose last void by a stand-in a restart may have given up.
+func (r *Refusals) UndoneStandIns(sender uint64) ([]string, error) {
+	undone, err := r.undoneOf(sender)
+	if err != nil {
+		return nil, err
+	}
+	return slices.Sorted(maps.Keys(undone.voided)), nil
+}
+
+func (r *Refusals) undoneOf(sender uint64) (_ *undoneNotes, err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	sender := in.Sender()
 	if r.undone[sender] == nil {
 		r.undone[sender], err = r.read(sender)
 	}
-	if err != nil && (in.Kind == instruction.Hold || in.Kind == instruction.Cancel) { // These pay nothing, and can't wait.
-		return 0, false, nil
-	}
-	outcome, isUndone := r.undone[sender][in.Ref]
-	return outcome, isUndone, err
+	return r.undone[sender], err
 }
 
-func (r *Refusals) read(sender uint64) (map[string]instruction.Outcome, error) {
-	undone, restarts := map[string]instruction.Outcome{}, r.verifier.Restarts()
+func (r *Refusals) read(sender uint64) (*undoneNotes, error) {
 	text, err := os.ReadFile(r.pathOf(sender))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%w. Have that file's owner let you read it, as with chmod or setfacl. Don't delete it: it keeps what was refused before the restart from being paid twice", err)
 	}
-	for line := range bytes.Lines(text) {
-		var noted refusal
-		if json.Unmarshal(line, &noted) != nil { // Its program was killed, and so has told nobody.
-			continue
-		}
+	undone, restarts := &undoneNotes{refused: map[string]instruction.Outcome{}, voided: map[string]note{}}, r.verifier.Restarts()
+	stands := func(_ string, noted note) bool {
 		mayLose := func(restart receipt.Restart) bool { return restart.MayGoDeeper || noted.Height >= restart.Common }
-		if slices.ContainsFunc(restarts[min(max(noted.Restarts, 0), len(restarts)):], mayLose) {
-			undone[noted.Ref] = noted.Outcome
+		return !slices.ContainsFunc(restarts[min(max(noted.Restarts, 0), len(restarts)):], mayLose)
+	}
+	for line := range bytes.Lines(text) {
+		var noted note
+		switch {
+		case json.Unmarshal(line, &noted) != nil: // Its program was killed, and so has told nobody.
+		case noted.Request == "" && !stands(noted.Ref, noted):
+			undone.refused[noted.Ref] = noted.Outcome
+		case noted.Request == requestVoid && undone.voided[noted.Ref].isBefore(noted):
+			undone.voided[noted.Ref] = noted
 		}
 	}
+	maps.DeleteFunc(undone.voided, stands)
 	return undone, nil
 }

@@ -67,6 +67,7 @@ type Losses struct {
 	// byFact has those that the history has yet to bear out, for each era. seen has the records that have been added, which files may repeat.
 	byFact []map[fact][]*Loss
 	seen   map[string]bool
+	voids  []string
 }
 
 // A fact is an outcome or a movement, without its place on a chain.
@@ -121,6 +122,9 @@ func (l *Losses) Common() uint64 {
 
 // AddKept notes a receipt that stands.
 func (l *Losses) AddKept(claim receipt.Claim) { l.oldest = min(l.oldest, claim.Time) }
+
+// AddVoids adds refs whose voids a restart may have undone, and no receipt shows: those that were used already.
+func (l *Losses) AddVoids(refs []string) { l.voids = append(l.voids, refs...) }
 
 func (l *Losses) add(record string, of fact, time uint64, loss *Loss) {
 	loss.era = l.eraAt(time)
@@ -270,7 +274,7 @@ func (l *Losses) Find(ctx context.Context, c *client.Client, signer instruction.
 			return found, err
 		}
 	}
-	kept := &keptChain{last: l.refsOfRecords(), requests: map[refName][]*receipt.Claim{}}
+	kept := &keptChain{last: l.refsOfRecords(), requests: map[refName][]*receipt.Claim{}, restartedAt: l.restarts[len(l.restarts)-1].Time}
 	readFrom, err := l.read(ctx, c, signer, func(page *receipt.FeedPage) error {
 		for _, o := range page.Outcomes {
 			found.Since = min(found.Since, o.BusinessDate())
@@ -289,7 +293,9 @@ func (l *Losses) Find(ctx context.Context, c *client.Client, signer instruction.
 		found.Unjudged = append(found.Unjudged, loss)
 		return true
 	})
-	found.Renewal = newRenewer(l.member, l.all).renew(open.Trades, kept)
+	renewer := newRenewer(l.member, l.all)
+	renewer.voids = append(renewer.voids, l.voids...)
+	found.Renewal = renewer.renew(open.Trades, kept)
 	for _, loss := range l.all {
 		found.Since = min(found.Since, loss.Date)
 		if last := kept.last[refName{loss.Sender, loss.Ref}]; last != nil && last.Instruction.Kind == instruction.Void {
@@ -334,6 +340,9 @@ func (l *Losses) read(ctx context.Context, c *client.Client, signer instruction.
 // refsOfRecords returns a map that has a key for each ref which the records name.
 func (l *Losses) refsOfRecords() map[refName]*receipt.Claim {
 	names := map[refName]*receipt.Claim{}
+	for _, ref := range l.voids {
+		names[refName{l.member, ref}] = nil
+	}
 	for _, loss := range l.all {
 		if names[refName{loss.Sender, loss.Ref}] = nil; loss.claim != nil {
 			in := &loss.claim.Instruction

@@ -58,6 +58,7 @@ const (
 	adviceHeld     = "was on hold, and the kept chain lacks it: send it again only with hold set to true"
 	adviceAsked    = "had a request to cancel whose end these records don't show, and the kept chain lacks it: unless your books show that it settled, send it again only with hold set to true, and ask again"
 	adviceNoRef    = "had been stopped, the kept chain lacks it, and you have no ref on it to void: don't sign it again, or stop it as soon as it is back"
+	adviceVoidLast = "had been voided, and your own trade of that ref is open again: once that is cancelled, submit its VOID line again"
 	adviceReleased = "had a release through the gateway, which would lift the later hold: once the trade is back, run this command again before you resend that message"
 )
 
@@ -103,7 +104,14 @@ func isStop(c *receipt.Claim, member uint64) bool {
 		return false
 	}
 	return c.Outcome.Refused() || slices.Contains([]instruction.Kind{instruction.Void, instruction.Hold, instruction.Cancel}, in.Kind) ||
-		(c.Progress.Held|c.Progress.Cancelling)&sideOf(in, member) != 0
+		isStandIn(c) || (c.Progress.Held|c.Progress.Cancelling)&sideOf(in, member) != 0
+}
+
+// isStandIn reports whether an outcome is of a Reserve that has voided its target, as a Void can't do to a ref that is used.
+func isStandIn(c *receipt.Claim) bool {
+	in := &c.Instruction
+	return in.Kind == instruction.Reserve && in.Until == instruction.UntilStopsJoint && in.TargetSender == nil &&
+		(c.Outcome == instruction.Settled || c.Outcome == instruction.NotPermitted)
 }
 
 // isOwn reports whether the member has signed an instruction, or can hold it.
@@ -134,6 +142,8 @@ type keptChain struct {
 	last map[refName]*receipt.Claim
 	// requests has the member's holds and releases that have acted on each.
 	requests map[refName][]*receipt.Claim
+	// restartedAt is the time of the last restart.
+	restartedAt uint64
 }
 
 func (k *keptChain) add(o receipt.FeedOutcome, member uint64) {
@@ -176,6 +186,8 @@ type renewer struct {
 	member uint64
 	byName map[refName]*standing
 	all    []*standing
+	// voids are the refs whose voids went by stand-ins that may be lost.
+	voids []string
 }
 
 func newRenewer(member uint64, records []*Loss) *renewer {
@@ -259,6 +271,12 @@ func (r *renewer) standingOf(name refName, by *Loss) *standing {
 func (r *renewer) add(record *Loss) {
 	c := record.claim
 	in, side := &c.Instruction, sideOf(&c.Instruction, r.member)
+	if isStandIn(c) {
+		if !record.isKept {
+			r.voids = append(r.voids, in.Target)
+		}
+		return
+	}
 	s := r.standingOf(nameOf(in), record)
 	s.terms = in
 	if s.ownRef = in.RefOf(r.member); in.Kind.IsUnsigned() || in.Target != "" && isMadeUp(in.Ref) { // Nobody sends those again.
@@ -363,6 +381,15 @@ func (r *renewer) renew(trades []client.OpenTrade, kept *keptChain) Renewal {
 			advise(adviceMoved)
 		} else if s.hasMoved && s.isCancelling {
 			advise(adviceMayMove)
+		}
+	}
+	for _, ref := range r.voids {
+		name := refName{r.member, ref}
+		if last := kept.last[name]; last == nil || last.Instruction.Kind != instruction.Void || last.Time < kept.restartedAt {
+			void(ref)
+		}
+		if open[name] != nil {
+			renewal.Cautions = append(renewal.Cautions, Caution{r.member, ref, adviceVoidLast})
 		}
 	}
 	for i, line := range renewal.Lines {

@@ -375,12 +375,12 @@ func TestARenewalsRequestHasNoRefThatItVoids(t *testing.T) {
 }
 
 func TestAVoidThatWentByAStandInIsRenewed(t *testing.T) {
-	if openbug.Fails(t, 1867, "voids nothing") {
-		return
-	}
 	standIn := instruction.Instruction{Kind: instruction.Reserve, Ref: "R", By: 1, Target: "T", Until: instruction.UntilStopsJoint}
 	lost, kept, _ := forkAfter(t, []instruction.Instruction{standIn}, 0)
-	if r := kept.renewFrom(lost, 4*time.Hour, func(receipt.Claim) bool { return true }); len(r.Lines) == 0 {
-		t.Errorf("the renewal voids nothing: %+v", r)
+	if r := kept.renewFrom(lost, 4*time.Hour, func(receipt.Claim) bool { return true }); !slices.Equal(r.Lines, []RenewalLine{{Kind: "VOID", Ref: "T"}}) {
+		t.Errorf("the renewal is %+v", r)
+	}
+	if r := kept.renewFrom(lost, 5*time.Hour, func(receipt.Claim) bool { return true }); len(r.Lines) > 0 {
+		t.Errorf("the second renewal is %+v", r)
 	}
 }
