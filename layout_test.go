@@ -30,7 +30,7 @@ const layers = `
 	lab/bench lab/bench/report lab/adversary/live
 	migration
 	desk/gateway desk/iso20022 desk/iso20022/messagetest
-	desk/aliases
+	desk/aliases desk/resending
 	desk/agent desk/book desk/statement desk/receiptfile desk/nearmiss
 	devnet desk/governance
 	lab/sim lab/sim/cores lab/sim/costs lab/sim/pooled lab/sim/standin

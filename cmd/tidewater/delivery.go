@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/cli"
 	"github.com/tidewater-clearing/tidewater/internal/desk/drafts"
+	"github.com/tidewater-clearing/tidewater/internal/desk/resending"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
@@ -64,6 +65,8 @@ func (d *delivery) send(command *cobra.Command, in instruction.Instruction, sign
 		}
 		if err := d.voidIfUndone(ctx, c, &in, signers); err != nil {
 			return err
+		} else if err := d.checkResending(ctx, c, resending.Order{Instruction: &in, Signers: signers}); err != nil {
+			return undecided(in.Ref, fmt.Errorf("nothing was sent: %w", err))
 		}
 		r, err := c.Instruct(ctx, &in, signers...)
 		r, err = d.leeway.FirstAnswer(ctx, c, signers, &in, r, err)

@@ -19,6 +19,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/cli"
 	"github.com/tidewater-clearing/tidewater/internal/desk/aliases"
 	"github.com/tidewater-clearing/tidewater/internal/desk/receiptfile"
+	"github.com/tidewater-clearing/tidewater/internal/desk/resending"
 	"github.com/tidewater-clearing/tidewater/internal/node/config"
 	"github.com/tidewater-clearing/tidewater/keys"
 	"github.com/tidewater-clearing/tidewater/receipt"
@@ -46,8 +47,9 @@ type desk struct {
 	dropsAmendments bool
 	// confirming are restarts that count as confirmed, beside those that are saved.
 	confirming []genesis.Hash
-	// refusals and warn are set while a client runs.
+	// refusals, pause and warn are set while a client runs.
 	refusals *receiptfile.Refusals
+	pause    *resending.Pause
 	warn     func(error)
 }
 
@@ -109,7 +111,7 @@ func (d *desk) run(command *cobra.Command, act func(context.Context, *client.Cli
 		return d.withOwnFiles(err)
 	}
 	defer c.Close()
-	d.refusals, d.warn = receiptfile.RefusalsIn(filepath.Dir(d.handoversPath()), c.Verifier()), warn
+	d.refusals, d.pause, d.warn = receiptfile.RefusalsIn(filepath.Dir(d.handoversPath()), c.Verifier()), new(resending.Pause), warn
 	ctx, cancel := context.WithTimeout(command.Context(), d.timeout)
 	defer cancel()
 	if err = d.read(ctx, command, c, act); err != nil && c.Err() != nil { // It has stopped at a restart.

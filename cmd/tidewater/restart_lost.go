@@ -21,9 +21,9 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/cli"
 	"github.com/tidewater-clearing/tidewater/internal/desk/receiptfile"
+	"github.com/tidewater-clearing/tidewater/internal/desk/resending"
 	"github.com/tidewater-clearing/tidewater/internal/desk/statement"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
-	"github.com/tidewater-clearing/tidewater/internal/protocol/rule"
 	"github.com/tidewater-clearing/tidewater/internal/storage/durable"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
@@ -71,8 +71,7 @@ used already is renewed from the notes beside handovers.json.`,
 					return err
 				}
 				r.report.noteRestarts(c.Restarts())
-				history := c.Verifier().History()
-				r.report.hasPutOff = history.PossibleLossAt(history.Latest().Number) != 0 && rule.ALossHoldsBackDueTimes.HoldsIn(history.Latest().Version)
+				r.report.hasPutOff = resending.PutOffAt(c.Verifier().History()) != 0
 				last := r.report.Restarts[len(r.report.Restarts)-1]
 				if err := r.report.writeRenewal(ctx, c, signer, cmp.Or(renewalPath, fmt.Sprintf("renew-%d-%.8s.csv", signer.Member, last.ID.String()))); err != nil {
 					return err

@@ -227,3 +227,46 @@ func TestAfterARestartTheVoidOfAUsedRefIsRenewed(t *testing.T) {
 		t.Errorf("the second renewal is %+v", report.Renewal)
 	}
 }
+
+// Bugs 1488 and 1930.
+func TestAfterARestartNothingIsSentWithoutItsHoldOrBeforeItsFunds(t *testing.T) {
+	testkit.Slow(t)
+	d := foundDisaster(t, 250, 25, 25, 25, 25)
+	d.start(d.homes...)
+	const key, head = " --key members/3.key --timeout 3m", "ref,kind,from_member,from_account,to_member,to_account,currency,amount,wait,hold\n"
+	const pay, waits = "pay --from 3/1 --to 4/1 --currency USD --ref ", " --amount 90000000 --wait-if-short --no-wait"
+	const served = `[{"ref":"SERVED","kind":"PAY","from_member":3,"from_account":"1","to_member":4,"to_account":"1","currency":"USD","amount":1000000100}]`
+	isHeldBack := func(command, reason string) {
+		t.Helper()
+		if status, output := exitOf(t, d.dir, command+key); status != 3 || !strings.Contains(output, "nothing was sent") || !strings.Contains(output, reason) {
+			t.Errorf("%s has status %d:\n%s", command, status, output)
+		}
+	}
+	clitest.WriteText(t, d.dir, "held.csv", head+"HELD,PAY,3,1,4,1,USD,90000000.00,true,\n")
+	clitest.WriteText(t, d.dir, "onward.csv", head+"ONWARD,PAY,3,1,4,1,USD,10000001.00,,\n")
+	d.succeed(pay + "KEPT" + waits + key)
+	d.succeed("pay --ref INCOME --from 2/1 --to 3/1 --currency USD --amount 10000001 --wait-if-short --no-wait --key members/2.key")
+	d.restartFromBackup(func() {
+		d.succeed("submit held.csv" + key)
+		d.succeed(pay + "RELEASED" + waits + key)
+		for _, request := range []string{"hold --target KEPT", "hold --target HELD", "hold --target RELEASED", "release --ref R --target RELEASED"} {
+			d.succeed(request + key)
+		}
+	})
+	d.succeed(pay + "COVERED --amount 1" + key)
+
+	isHeldBack("submit held.csv", `"HELD" was on hold`)
+	isHeldBack(pay+"HELD"+waits, `"HELD" was on hold`)
+	d.succeed(pay + "HELD --hold" + waits + key)
+	d.succeed(pay + "RELEASED" + waits + key)
+	d.succeed(pay + "KEPT" + waits + key)
+
+	isHeldBack("submit onward.csv", `put off "INCOME"`)
+	isHeldBack(pay+"TYPED --amount 10000001", `put off "INCOME"`)
+	startService(t, d.dir, key).expect("/v1/instructions", served, http.StatusServiceUnavailable, "INCOME")
+	d.fail("pay --ref UNFUNDED --from 2/1 --to 3/1 --currency USD --amount 90000000 --key members/2.key --timeout 3m", "refused: short of cash")
+	d.succeed("pay --ref COVER --from 4/1 --to 3/1 --currency USD --amount 100 --key members/4.key")
+	for range 2 {
+		d.succeed("submit onward.csv" + key)
+	}
+}

@@ -24,6 +24,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/desk/bulk"
 	"github.com/tidewater-clearing/tidewater/internal/desk/drafts"
 	"github.com/tidewater-clearing/tidewater/internal/desk/receiptfile"
+	"github.com/tidewater-clearing/tidewater/internal/desk/resending"
 	"github.com/tidewater-clearing/tidewater/internal/desk/service"
 	"github.com/tidewater-clearing/tidewater/internal/desk/shell"
 	"github.com/tidewater-clearing/tidewater/internal/desk/statement"
@@ -41,7 +42,7 @@ func newServeCommand() *cobra.Command {
 One stream has every status and movement, and goes on from a cursor. /v1/openapi.json describes the calls.
 
 Whoever has the credential can do all that the keys can. The service may be killed at any moment: send the
-same request again, and nothing settles twice. It stores only its refusals, beside handovers.json, so that a restart of the
+same request again, and nothing settles twice. It stores only what it has stopped, beside handovers.json, so that a restart of the
 network can't undo them.`,
 		Example: "  tidewater serve --key desk.key --credential serve.secret --listen ./serve.sock",
 		Args:    cobra.NoArgs,
@@ -164,7 +165,9 @@ func (s *deskService) submit(x *service.Exchange) error {
 	} else if err != nil {
 		return fmt.Errorf("nothing was sent: %w", err)
 	}
-	if err := f.prepare(ctx, s.client, lines); err != nil {
+	if err := f.prepare(ctx, s.client, lines); errors.Is(err, resending.ErrWasHeld) {
+		return service.Invalid(err)
+	} else if err != nil {
 		return err
 	}
 	if err := f.send(x.Context(), s.client, lines, totalsOf(lines)); f.tally.Unknown > 0 {

@@ -52,7 +52,8 @@ After an interruption, run the same command again: no line can settle twice, and
 first receipt. That is also how to learn what became of those that stayed open. The exit status
 is 0 only if every line settled or is open, and 3 if any is undecided.
 A VOID counts as settled if the command void would succeed. A line stays refused if a restart has
-undone its refusal, which is noted beside handovers.json, and in --receipts.`,
+undone its refusal, which is noted beside handovers.json, and in --receipts. After a restart
+nothing is sent if a line has lost its hold, or would be refused for what the restart has put off.`,
 		Example: "  tidewater submit monday.csv --key desk.key --receipts monday.jsonl",
 		Args:    cobra.ExactArgs(1),
 		RunE:    func(command *cobra.Command, paths []string) error { return f.submit(command, paths[0]) },
@@ -171,6 +172,10 @@ func (f *fileSubmission) prepare(ctx context.Context, c *client.Client, lines []
 	}
 	if err != nil {
 		return fmt.Errorf("nothing was sent: %w", err)
+	} else if len(c.Restarts()) == 0 {
+		return nil
+	} else if err := f.checkResending(ctx, c, asOrders(lines)...); err != nil {
+		return undecided("", fmt.Errorf("nothing was sent: %w", err))
 	}
 	return nil
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/desk/bulk"
 	"github.com/tidewater-clearing/tidewater/internal/desk/receiptfile"
+	"github.com/tidewater-clearing/tidewater/internal/desk/resending"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
@@ -49,6 +50,22 @@ func (d *desk) noteRefusal(r *receipt.Receipt) {
 	refused := receiptfile.Batch{}
 	d.refusals.Note(refused, r)
 	d.saveRefusals(refused)
+}
+
+// checkResending fails if some orders must not be sent as they are, or not yet, since the network has been restarted.
+func (d *desk) checkResending(ctx context.Context, c *client.Client, orders ...resending.Order) error {
+	if err := resending.CheckHolds(ctx, c, d.refusals, orders); err != nil {
+		return err
+	}
+	return d.pause.Check(ctx, c, orders)
+}
+
+func asOrders(lines []bulk.Line) []resending.Order {
+	orders := make([]resending.Order, len(lines))
+	for i := range lines {
+		orders[i] = resending.Order{Instruction: &lines[i].Instruction, Signers: lines[i].Signers()}
+	}
+	return orders
 }
 
 // voidIfUndone is voidUndoneRefusals for one instruction. It returns nil if that may be sent.

@@ -19,7 +19,8 @@ import (
 )
 
 // A desk whose instruction is refused or voided pays under a new ref. A restart may then free the old one, and afterwards no chain
-// shows that it was ever used. So each desk notes its refusals, even if it keeps no receipts.
+// shows that it was ever used. So each desk notes its refusals, even if it keeps no receipts. It notes its holds and releases too,
+// and the voids that no ref's own receipt shows.
 
 // Refusals keeps such notes in a file for each sender, a line of JSON each. Programs may share the files.
 type Refusals struct {
@@ -49,17 +50,18 @@ type note struct {
 	Restarts int                 `json:"restarts"`
 }
 
-const requestVoid = "void"
+const requestVoid, requestHold, requestRelease = "void", "hold", "release"
 
 func (n note) isBefore(other note) bool {
-	return cmp.Or(cmp.Compare(n.Restarts, other.Restarts), cmp.Compare(n.Height, other.Height)) < 0
+	order := cmp.Or(cmp.Compare(n.Restarts, other.Restarts), cmp.Compare(n.Height, other.Height))
+	return order < 0 || order == 0 && other.Request == requestHold // The order within a block is not known.
 }
 
 // undoneNotes are those of one sender's that a restart may have given up, by ref.
 type undoneNotes struct {
 	refused map[string]instruction.Outcome
-	// voided has the last void of each ref, unless that stands.
-	voided map[string]note
+	// voided has the last void of each ref, and held its last hold or release, unless that stands.
+	voided, held map[string]note
 }
 
 // RefusalsIn touches no file. The verifier is that of the desk's client.
@@ -80,13 +82,19 @@ func IsRefusal(r *receipt.Receipt) bool {
 // A Batch is notes that have yet to be saved, by sender.
 type Batch map[uint64][]byte
 
-// Note adds a receipt to a batch, if it is a refusal or has cancelled a trade.
+// Note adds a receipt to a batch, if it is a refusal, has cancelled a trade, or has held or released one of its sender's own.
 func (r *Refusals) Note(batch Batch, of *receipt.Receipt) {
 	if in := &of.Instruction; IsRefusal(of) {
 		r.add(batch, in.Sender(), of, note{Ref: in.Ref, Outcome: of.Outcome})
 	} else if in.Kind == instruction.Cancel && of.Outcome == instruction.Settled && !in.ClosingLeg {
 		sender, ref := in.TargetName()
 		r.add(batch, sender, of, note{Ref: ref, Outcome: instruction.Cancelled})
+	} else if sender, ref := in.TargetName(); of.Outcome == instruction.Settled && sender == in.Sender() {
+		if in.Kind == instruction.Hold {
+			r.add(batch, sender, of, note{Ref: ref, Request: requestHold})
+		} else if in.Kind == instruction.Release {
+			r.add(batch, sender, of, note{Ref: ref, Request: requestRelease})
+		}
 	}
 }
 
@@ -172,6 +180,15 @@ func (r *Refusals) Undone(in *instruction.Instruction) (_ instruction.Outcome, i
 	return outcome, isUndone, nil
 }
 
+// WasHeld reports whether an instruction's ref was last put on hold, in a block that a restart may have given up.
+func (r *Refusals) WasHeld(in *instruction.Instruction) (bool, error) {
+	if r.verifier.Confirmed() == 0 {
+		return false, nil
+	}
+	undone, err := r.undoneOf(in.Sender())
+	return err == nil && undone.held[in.Ref].Request == requestHold, err
+}
+
 // UndoneStandIns returns the refs whose last void by a stand-in a restart may have given up.
 func (r *Refusals) UndoneStandIns(sender uint64) ([]string, error) {
 	undone, err := r.undoneOf(sender)
@@ -195,7 +212,7 @@ func (r *Refusals) read(sender uint64) (*undoneNotes, error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%w. Have that file's owner let you read it, as with chmod or setfacl. Don't delete it: it keeps what was refused before the restart from being paid twice", err)
 	}
-	undone, restarts := &undoneNotes{refused: map[string]instruction.Outcome{}, voided: map[string]note{}}, r.verifier.Restarts()
+	undone, restarts := &undoneNotes{refused: map[string]instruction.Outcome{}, voided: map[string]note{}, held: map[string]note{}}, r.verifier.Restarts()
 	stands := func(_ string, noted note) bool {
 		mayLose := func(restart receipt.Restart) bool { return restart.MayGoDeeper || noted.Height >= restart.Common }
 		return !slices.ContainsFunc(restarts[min(max(noted.Restarts, 0), len(restarts)):], mayLose)
@@ -208,8 +225,11 @@ func (r *Refusals) read(sender uint64) (*undoneNotes, error) {
 			undone.refused[noted.Ref] = noted.Outcome
 		case noted.Request == requestVoid && undone.voided[noted.Ref].isBefore(noted):
 			undone.voided[noted.Ref] = noted
+		case (noted.Request == requestHold || noted.Request == requestRelease) && undone.held[noted.Ref].isBefore(noted):
+			undone.held[noted.Ref] = noted
 		}
 	}
 	maps.DeleteFunc(undone.voided, stands)
+	maps.DeleteFunc(undone.held, stands)
 	return undone, nil
 }

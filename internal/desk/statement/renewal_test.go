@@ -214,7 +214,7 @@ func TestADeskThatRenewsAndSendsAllAgainEndsWithTheBooksThatItWouldHaveHad(t *te
 	}
 }
 
-// The desk sends its file as it is, and the trade is due by then.
+// The desk's own program sends its orders as they are, and the trade is due by then.
 func TestAHeldTradeThatTheKeptChainLacksStaysHeldWhenAllIsSentAgain(t *testing.T) {
 	if openbug.Fails(t, 1488, "books differ") {
 		return
