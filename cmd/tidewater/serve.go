@@ -42,8 +42,8 @@ func newServeCommand() *cobra.Command {
 One stream has every status and movement, and goes on from a cursor. /v1/openapi.json describes the calls.
 
 Whoever has the credential can do all that the keys can. The service may be killed at any moment: send the
-same request again, and nothing settles twice. It stores only what it has stopped, beside handovers.json, so that a restart of the
-network can't undo them.`,
+same request again, and nothing settles twice. It stores only its refusals, voids and holds, beside handovers.json, so that a
+restart of the network can't undo them.`,
 		Example: "  tidewater serve --key desk.key --credential serve.secret --listen ./serve.sock",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {

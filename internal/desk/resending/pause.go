@@ -1,9 +1,11 @@
 package resending
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/bits"
 	"slices"
 	"sync/atomic"
@@ -77,12 +79,16 @@ type position struct{ account, asset string }
 // A debtor is a member whose positions some orders would debit at once.
 type debtor struct {
 	signer instruction.Signer
-	debits map[position]uint64
+	// prices is the part of the debits that pays for bonds, which an account may take from another's cash.
+	debits, prices sums
 }
 
-func (d *debtor) add(at position, units uint64) {
-	sum, carry := bits.Add64(d.debits[at], units, 0)
-	d.debits[at] = sum | -carry
+type sums map[position]uint64
+
+// add stops at the greatest number.
+func (s sums) add(at position, units uint64) {
+	sum, carry := bits.Add64(s[at], units, 0)
+	s[at] = sum | -carry
 }
 
 // A leg is what an instruction would put into one account, or else take out of it.
@@ -126,6 +132,9 @@ func (p *Pause) Check(ctx context.Context, c *client.Client, orders []Order) err
 		return err
 	}
 	orders, err = newAmong(ctx, c, slices.DeleteFunc(orders, func(o Order) bool { return o.Schedule.Due >= end.UnixMilli() }))
+	if isBarred(err) {
+		return nil
+	}
 	for _, d := range debtorsOf(orders) {
 		if failure := d.check(ctx, c, end); !isBarred(failure) {
 			err = errors.Join(err, failure)
@@ -144,9 +153,12 @@ func debtorsOf(orders []Order) map[uint64]*debtor {
 				continue
 			}
 			if debtors[signer.Member] == nil {
-				debtors[signer.Member] = &debtor{signer, map[position]uint64{}}
+				debtors[signer.Member] = &debtor{signer, sums{}, sums{}}
 			}
-			debtors[signer.Member].add(position{l.account.ID, l.asset}, l.units)
+			d, at := debtors[signer.Member], position{l.account.ID, l.asset}
+			if d.debits.add(at, l.units); o.Quantity > 0 && instruction.IsCurrency(l.asset) {
+				d.prices.add(at, l.units)
+			}
 		}
 	}
 	return debtors
@@ -157,38 +169,32 @@ func (d *debtor) check(ctx context.Context, c *client.Client, end time.Time) err
 	if err != nil {
 		return err
 	}
-	held := map[position]uint64{}
+	held := sums{}
 	for _, p := range statement.Positions {
 		held[position{p.Account, p.Asset}] = p.Quantity
 	}
-	var short []position
-	for at, units := range d.debits {
-		if units > held[at] {
-			short = append(short, at)
-		}
+	short := func() []position {
+		return slices.DeleteFunc(slices.Collect(maps.Keys(d.debits)), func(at position) bool { return d.debits[at] <= held[at] })
 	}
-	if len(short) == 0 {
+	if len(short()) == 0 {
 		return nil
 	}
 	putOff, err := d.putOffCredits(ctx, c, end)
 	if err != nil {
 		return err
 	}
-	for _, at := range short {
-		ref, isPutOff := putOff[at.asset]
-		if !isPutOff {
-			continue
-		}
-		if instruction.IsCurrency(at.asset) {
+	for _, at := range short() {
+		if price := d.prices[at]; price > 0 && putOff[at.asset] != "" {
 			shared, err := c.CashAccount(ctx, d.signer, at.account)
 			if err != nil {
 				return err
-			} else if shared != "" && shared != at.account {
-				d.add(position{shared, at.asset}, d.debits[at])
-				at.account = shared
 			}
+			d.debits[at] -= price
+			d.debits.add(position{cmp.Or(shared, at.account), at.asset}, price)
 		}
-		if d.debits[at] > held[at] {
+	}
+	for _, at := range short() {
+		if ref := putOff[at.asset]; ref != "" {
 			return fmt.Errorf("account %q is short of %s, and the restart has put off %q, which would bring you some. What can't wait would be refused for good, "+
 				"so fund the account, or send it again once that has settled, from %s on", at.account, at.asset, ref, end.Add(time.Second).UTC().Format(time.RFC3339))
 		}
