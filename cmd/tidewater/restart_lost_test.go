@@ -270,3 +270,42 @@ func TestAfterARestartNothingIsSentWithoutItsHoldOrBeforeItsFunds(t *testing.T) 
 		d.succeed("submit onward.csv" + key)
 	}
 }
+
+// Bug 1555.
+func TestANetworkIsRestartedFromBeforeNewOperatorsAndParametersAndARestart(t *testing.T) {
+	d := foundDisaster(t, 250, 25, 25, 25, 25)
+	const pay, successor = "pay --from 3/1 --to 4/1 --currency USD --amount 1 --timeout 3m --key members/3.key --ref ", " --key members/2.key"
+	restart := func(flags string) {
+		id := regexp.MustCompile(`Restart (\w{64})`).FindStringSubmatch(d.succeed("restart draft --wait 0s" + flags + d.halt(d.homes...)))[1]
+		d.succeed("restart sign restart.json" + flags + successor)
+		for _, home := range d.homes {
+			d.succeed("restart install restart.json --home " + home)
+		}
+		d.shell("rm restart.json")
+		d.start(d.homes...)
+		d.await("restart confirm "+id, "base_height")
+	}
+	amend := func(command string) {
+		d.succeed(command + " --timeout 3m")
+		d.succeed("governance --wait --timeout 3m")
+	}
+	d.start(d.homes...)
+	d.succeed(pay + "KEPT")
+	d.stop(d.homes...)
+	d.shell("cp -a " + d.homes[0] + "/ledger backup")
+	d.start(d.homes...)
+	amend("upgrade --key members/1.key --ref RULES --parameter checkpoint_interval=8 --parameter block_interval_ms=300")
+	amend("set-operators --key members/1.key --ref OFFICE --threshold 1" + operatorIn(d.dir, 2))
+	d.stop(d.homes...)
+	restart("")
+	d.succeed(pay + "UNDONE --receipt undone.json")
+	d.kill(d.homes...)
+	d.shell("rm -r validators/*/ledger && mv backup " + d.homes[0] + "/ledger")
+	restart(" --declare-loss")
+	d.succeed(pay + "UNDONE")
+	d.fail("verify undone.json", "given up")
+	d.fail("set-stake --key members/1.key --ref FORMER 1=20", "operator")
+	amend("set-stake --ref STAKE 1=30" + successor)
+	d.succeed(pay + "LATER --receipt later.json")
+	d.succeed("verify later.json")
+}

@@ -3,6 +3,8 @@ package restart
 import (
 	"testing"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
@@ -46,11 +48,12 @@ func TestSignersNeedNotTrustTheDrafterForWhereTheChainsParted(t *testing.T) {
 	}
 }
 
-func TestABackupFromBeforeNewOperatorsAndARestartCanBeGoneOnFrom(t *testing.T) {
+func TestABackupFromBeforeAnOperatorsAdmissionAndARestartCanBeGoneOnFrom(t *testing.T) {
 	if openbug.Fails(t, 1555, "find a later ledger") {
 		return
 	}
 	must.Succeed(t, draftFromBefore(t, func(base *epoch.Epoch) epoch.Terms {
-		return &epoch.SetOperators{Operators: base.Operators[:2], Threshold: 2}
+		newcomer := epoch.Operator{Member: 4242, Key: genesis.Key(ledgertest.Key(4242, 0))}
+		return &epoch.SetOperators{Operators: append(base.Operators[:2:2], newcomer), Threshold: 2}
 	}))
 }

@@ -217,6 +217,13 @@ func TestABackupFromBeforeAHandoverAndARestartCanBeGoneOnFrom(t *testing.T) {
 	}))
 }
 
+// Bug 1555.
+func TestABackupFromBeforeNewOperatorsAndARestartCanBeGoneOnFrom(t *testing.T) {
+	must.Succeed(t, draftFromBefore(t, func(base *epoch.Epoch) epoch.Terms {
+		return &epoch.SetOperators{Operators: base.Operators[:2], Threshold: 2}
+	}))
+}
+
 // Bug 1557.
 func TestAChainThatStallsBeforeItsFirstBlockCanBeRestarted(t *testing.T) {
 	w := newWorld(t)

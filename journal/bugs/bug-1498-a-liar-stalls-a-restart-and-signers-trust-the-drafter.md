@@ -15,4 +15,6 @@ The desks' wait is the drafter's word too: it is a plain field of the file, and 
 
 Both were worked out, and not built. The block that the liar names has its certificates, so to go on from below it is a loss, and the draft can't tell a sole honest holder from a liar. Batches in halt files would show the operators members' instructions. Lost headers in the file would stop only a drafter who cuts the list and leaves the rest as it is, and release 0.3 could not install such a file. Since bug 1491's mark, a list that is merely cut no longer counts as traced. The test's drafter moves the mark too.
 
+**Tried.** A draft that believes a batch only if two relays name it passes the liar's test, and the simulator's restarts that keep every receipt. It was taken out again. It treats a sole honest holder as that test's liar, so it asks the operators to declare a loss of receipts that could be kept, which is worse than a second restart. And a liar can still name a whole ledger, and withhold that.
+
 `TestADraftDoesNotRestOnABatchThatARelayOnlyClaims` and `TestSignersNeedNotTrustTheDrafterForWhereTheChainsParted` are expected to fail.

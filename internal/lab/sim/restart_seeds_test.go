@@ -384,7 +384,12 @@ func TestAChainThatLosesHalfItsStakeBeforeItsFirstBlockGoesOnAfterARestart(t *te
 // Bug 1555.
 func TestTransfersResumeFromABackupThatIsOlderThanAHandoverAndARestart(t *testing.T) {
 	testkit.Slow(t)
-	for seed, act := range sinceTheBackup {
+	setParameters := func(o *operators) {
+		terms := &epoch.Upgrade{Version: o.epoch().Version, Parameters: o.epoch().Parameters}
+		terms.Parameters.BlockInterval, terms.Parameters.CheckpointInterval = 1500, 6
+		o.amend(o.approve(terms))
+	}
+	for seed, act := range append(slices.Clip(sinceTheBackup), (*operators).handOver, setParameters) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			w := must.Get(Study{Stakes: []uint64{150, 100, 100, 100, 5, 5}, Parameters: withRelays(4), Changes: true}.world(uint64(seed)))
@@ -419,7 +424,11 @@ func TestTransfersResumeFromABackupThatIsOlderThanAHandoverAndARestart(t *testin
 			}
 			w.goBackTo(signed.Header.Height)
 			expectTransfer(t, w, time.Minute)
-			change(sinceTheBackup[2])
+			if slices.Equal(o.epoch().OperatorMembers(), operatorMembers) {
+				change(sinceTheBackup[2])
+			} else {
+				change((*operators).rotateOne)
+			}
 			w.run(time.Minute) // So the chain passes the heights of the handovers that stay.
 			expectTransfer(t, w, promisedWait)
 			checkVerdicts(t, w, signed, proofs, finals)

@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 )
 
@@ -214,10 +215,14 @@ func (h *History) VerifyUnsigned(handover *Handover) error {
 			return fmt.Errorf("%w: its base is below the handover to epoch %d", ErrOutOfOrder, earlier.Change.Number)
 		}
 	}
-	// The ledger takes these from the new epoch, but changes them only by steps of its own.
-	if atBase, known := h.Epoch(restart.Base.Next.Epoch()); known && atBase.Number < from.Restarted &&
-		(atBase.Version != from.Version || atBase.Parameters != from.Parameters || !slices.Equal(atBase.OperatorMembers(), from.OperatorMembers())) {
-		return fmt.Errorf("%w: its base is from before both an earlier restart and a change of the version, the parameters or the operators: find a later ledger", ErrOutOfOrder)
+	// The ledger takes its rules and its operators from the new epoch. But it can't skip an upgrade's steps, or appoint a stranger.
+	if atBase, known := h.Epoch(restart.Base.Next.Epoch()); known && atBase.Number < from.Restarted {
+		mayBeStranger := func(id uint64) bool {
+			return !slices.Contains(atBase.OperatorMembers(), id) && !slices.ContainsFunc(h.first.Genesis.Members, func(m genesis.Member) bool { return m.ID == id })
+		}
+		if atBase.Version != from.Version || slices.ContainsFunc(from.OperatorMembers(), mayBeStranger) {
+			return fmt.Errorf("%w: its base is from before both an earlier restart and a new version, or a new operator that is no founding member: find a later ledger", ErrOutOfOrder)
+		}
 	}
 	onward := h.Fork()
 	for _, dropped := range restart.Dropped {
