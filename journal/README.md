@@ -1241,7 +1241,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1866](bugs/bug-1866-repeated-voids-made-blocks-slow.md) | repeated voids made a block take seconds | mended |
 | [1867](bugs/bug-1867-a-restarts-renewal-leaves-out-a-stand-in.md) | after a restart, `restart lost` doesn't renew a void of a ref that was used | **open** |
 | [1868](bugs/bug-1868-a-failed-void-stops-joint-trades.md) | a user's `void` that fails still stops joint trades under that ref | mended |
-| [1869](bugs/bug-1869-a-barred-first-machine-stays-beside-a-released-standby.md) | a barred first machine doesn't give way to an approved standby of release 0.3 | **open** |
+| [1869](bugs/bug-1869-a-barred-first-machine-stays-beside-a-released-standby.md) | a barred first machine didn't give way to an approved standby of release 0.3 | mended |
 | [1870](bugs/bug-1870-a-later-modification-passes-an-earlier-one.md) | in a stall, a later `MODIFY` of a trade could run before an earlier one | mended |
 | [1910](bugs/bug-1910-a-shared-scan-raced-with-its-watcher.md) | a shared scan raced with the inquiry's watcher | mended |
 | [1920](bugs/bug-1920-a-holds-face-amount-went-unchecked.md) | a hold's face amount went unchecked if the bond's unit had never been read | mended |
@@ -1249,6 +1249,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1922](bugs/bug-1922-a-modified-trade-stopped-failing.md) | a trade that was modified after its cut-off was listed as awaiting its date | mended |
 | [1930](bugs/bug-1930-a-payment-sent-again-before-its-funding.md) | a payment that is sent again before what funded it is refused for good | **open** |
 | [1960](bugs/bug-1960-a-returned-locks-principal-was-confirmed-twice.md) | the gateway confirmed the principal of a returned lock twice | mended |
+| [1961](bugs/bug-1961-a-carried-validator-was-unknown-to-the-roster.md) | a validator that a restart had carried could not be shut out, or return from a lost disk | mended |
+| [1962](bugs/bug-1962-a-claim-that-settled-at-once-was-not-announced.md) | a claim that settled as it was raised was never announced | mended |
 
 | What no design can mend | |
 |---|---|

@@ -216,7 +216,7 @@ func (j judge) withdrawal(ctx context.Context, serial uint64, r *receipt.Receipt
 		return fmt.Errorf("the amendment may have been accepted, so run the same command again: %w", err)
 	}
 	switch {
-	case slices.ContainsFunc(now.Accepted(), func(a *epoch.Amendment) bool { return a.Serial == serial && governance.IsOperators(a) }):
+	case now.HasAccepted(serial):
 		return fmt.Errorf("not voided: the amendment has been accepted. Until it starts, the operators can use retract --serial %d", serial)
 	case j.signer.KeyVersion >= instruction.FirstUser || !r.Instruction.IsSignedWith(j.signer.Member, j.signer.KeyVersion):
 		return errors.New("not voided: only the operator's own key withdraws its approval. With that key, void the same ref with another last digit")

@@ -174,3 +174,17 @@ func TestAClaimSaysThatTheBondIsRepaidOnlyIfItIs(t *testing.T) {
 		}
 	}
 }
+
+// Bug 1962. The principal rounds down to nothing, so the only claim has no other to wait for.
+func TestAClaimThatSettlesAsItIsRaisedIsAnnounced(t *testing.T) {
+	o := inMemory(t)
+	repo := o.purchase("R", 500)
+	repo.Kind, repo.Schedule.Partial, repo.Schedule.Repo = instruction.DVP, false, instruction.Repo{Due: midnight.AddDate(0, 0, 6).UnixMilli(), Amount: 1}
+	o.offerAndSettle(repo)
+	o.offer(instruction.Instruction{Kind: instruction.Repay, Ref: "P", From: repo.From, ISIN: bond, Quantity: 1000, Currency: "USD", Amount: 1}, 0, 3)
+	o.settle()
+	if !strings.Contains(o.summary(), "sese.032 TRAN\nsese.025 0") {
+		t.Errorf("it gives\n%s", o.summary())
+	}
+	o.validate()
+}

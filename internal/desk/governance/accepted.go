@@ -3,6 +3,7 @@ package governance
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/client"
@@ -33,6 +34,17 @@ func (s *State) Accepted() (all []*epoch.Amendment) {
 		}
 	}
 	return append(all, s.UnderWay()...)
+}
+
+// HasAccepted reports whether the operators' amendment of a serial is under way or in force, also by a restart that has carried it.
+func (s *State) HasAccepted(serial uint64) bool {
+	all := slices.Clone(s.UnderWay())
+	for _, handover := range s.history.Handovers(0, int(s.Epoch.Number)) {
+		if handover.Change.Number <= s.Epoch.Number {
+			all = append(all, handover.Change.StepsWithCarried()...)
+		}
+	}
+	return slices.ContainsFunc(all, func(a *epoch.Amendment) bool { return a.Serial == serial && IsOperators(a) })
 }
 
 // Rotating reports whether a rotation of the validator is under way.

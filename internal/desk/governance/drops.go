@@ -63,7 +63,7 @@ func (s *State) DroppedAtOnce(in *instruction.Instruction) []*epoch.Amendment {
 func (s *State) DroppedSince(earlier *State) []*epoch.Amendment {
 	kept := slices.Clone(s.UnderWay())
 	for _, handover := range s.history.Handovers(0, int(s.Epoch.Number)) {
-		kept = append(kept, handover.Change.Steps()...)
+		kept = append(kept, handover.Change.StepsWithCarried()...)
 	}
 	return slices.DeleteFunc(slices.Clone(earlier.Waiting), func(waited *epoch.Amendment) bool { return Contains(kept, waited) })
 }

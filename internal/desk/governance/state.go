@@ -176,7 +176,7 @@ func Await(ctx context.Context, c *client.Client, amendment *epoch.Amendment) (u
 		return 0, err
 	}
 	for _, handover := range slices.Backward(c.Verifier().History().Handovers(0, int(s.Epoch.Number))) {
-		if Contains(handover.Change.Steps(), amendment) {
+		if Contains(handover.Change.StepsWithCarried(), amendment) {
 			return handover.Change.Number, nil
 		}
 	}

@@ -52,11 +52,12 @@ func (d *Desk) reportSide(r *receipt.Receipt, source *Message, background Backgr
 		r = new(*r)
 		r.Instruction.Amount = background.SellersAmount
 	}
-	if r.Instruction.Kind == instruction.Claim && previous == 0 && !r.Outcome.Ended() {
-		return []Reply{shown(&asPayment(r).Instruction).announceClaim(r, background.ClosesRepo)}
-	} else if isProceedsOfLock(&r.Instruction) && previous == 0 { // It settles at once, and nothing else would name its trade.
-		background.Previous = instruction.AwaitingLink
-		return append([]Reply{shown(&asPayment(r).Instruction).announceClaim(r, false)}, d.reportSide(r, source, background, toPayer)...)
+	if r.Instruction.Kind == instruction.Claim && previous == 0 {
+		notice := []Reply{shown(&asPayment(r).Instruction).announceClaim(r, background.ClosesRepo)}
+		if background.Previous = instruction.AwaitingLink; r.Outcome.Ended() { // Nothing else would name its trade.
+			return append(notice, d.reportSide(r, source, background, toPayer)...)
+		}
+		return notice
 	} else if r.Instruction.Kind == instruction.Claim {
 		r, previous = asPayment(r), instruction.AwaitingLink
 	}

@@ -241,11 +241,26 @@ func (r *Roster) follow(latest uint32) past {
 			break
 		}
 		p.before, last = last, handover.Change.Number
-		for _, amendment := range handover.Change.Steps() {
+		steps := handover.Change.StepsWithCarried()
+		if handover.Change.Restart != nil { // The roster may have followed the changes that it carries, or those that it gives up.
+			if restarted, isKnown := r.history.Epoch(last); isKnown {
+				p.length = stake.Index(len(restarted.Validators) - countNewcomers(steps))
+			}
+		}
+		for _, amendment := range steps {
 			p.amend(amendment.Terms)
 		}
 	}
 	return p
+}
+
+func countNewcomers(steps []*epoch.Amendment) (count int) {
+	for _, amendment := range steps {
+		if terms, setsStakes := amendment.Terms.(*epoch.SetStakes); setsStakes {
+			count += len(terms.Newcomers)
+		}
+	}
+	return count
 }
 
 func (p *past) amend(terms epoch.Terms) {

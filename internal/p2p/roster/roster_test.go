@@ -257,3 +257,34 @@ func TestANodeOfTheKeptChainTakesNoHandoverOfTheOther(t *testing.T) {
 		}
 	}
 }
+
+// Bug 1961.
+func TestWhatARestartCarriesCountsLikeAnyOtherChange(t *testing.T) {
+	n, restored := found(t)
+	add := func(name string) *epoch.Amendment {
+		return setStakes(n, &epoch.SetStakes{Newcomers: []epoch.Newcomer{n.Newcomer(name, 5)}})
+	}
+	from, base := n.History.Latest(), n.Header(chain.Alone(0), 6)
+	dropped := []*epoch.Handover{n.Change(10, add("carried")), n.Change(20, n.Rotate(4, "second"))}
+	rosters := map[string]*Roster{"a node from the backup": New(restored, nil), "one that had followed the changes": New(n.History, nil)}
+	restart := n.SignRestart(from, &epoch.Restart{Base: base, Dropped: dropped}, ledgertest.Signer(0, 0), ledgertest.Signer(1, 0))
+	must.Do(n.History.TakeRestart([]*epoch.Handover{restart}))
+	must.Do(restored.TakeRestart([]*epoch.Handover{restart}))
+	for _, amendment := range []func() *epoch.Amendment{
+		func() *epoch.Amendment { return add("later") },
+		func() *epoch.Amendment {
+			return setStakes(n, &epoch.SetStakes{Stakes: []epoch.Stake{{Validator: 4}, {Validator: 5}}})
+		},
+	} {
+		must.Succeed(t, restored.Extend(n.Change(30+10*uint64(n.History.Latest().Number), amendment())))
+	}
+	for name, r := range rosters {
+		r = r.Next(chain.Alone(n.History.Latest().Number), 0)
+		former := r.Directory(0, []Key{keyOf(n, "validator-0")}).Former
+		for key, validator := range map[string]stake.Index{"carried": 4, "second": 4, "later": 5} {
+			if got := former[genesis.Key(keyOf(n, key).Network[32:])]; got != validator || r.Admits(validator) {
+				t.Errorf("%s takes the key %q for validator %d's, and admits validator %d: %t", name, key, got, validator, r.Admits(validator))
+			}
+		}
+	}
+}

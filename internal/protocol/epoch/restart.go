@@ -112,6 +112,32 @@ func (c *Change) Steps() []*Amendment {
 	return append(steps, &Amendment{Terms: &SetStakes{Stakes: c.Restart.Stakes}})
 }
 
+// StepsWithCarried is Steps, with the amendments whose effect a restart carries over from the handovers that it drops.
+func (c *Change) StepsWithCarried() []*Amendment {
+	steps := c.Steps()
+	if c.Restart == nil {
+		return steps
+	}
+	dropped, completed := c.Restart.Dropped, 0
+	if started := c.Restart.Started; started != nil && len(dropped) > 0 { // That is the first of them.
+		dropped, completed = dropped[1:], len(started.Amendments)
+	}
+	var carried []*Amendment
+	for _, handover := range dropped {
+		carried = append(carried, handover.Change.StepsWithCarried()...)
+	}
+	return slices.Insert(steps, completed, slices.DeleteFunc(carried, isUndoneByARestart)...)
+}
+
+func isUndoneByARestart(amendment *Amendment) bool {
+	switch amendment.Terms.(type) {
+	case *SetOperators, *ReplaceOperatorKey, *Upgrade:
+		return true
+	case *SetStakes, *RotateKeys, *Convict, *SetRelays, *SetBuilds:
+	}
+	return false
+}
+
 // Approve adds an operator's signature to a restart, in place of any earlier one by the same operator.
 func (c *Change) Approve(chainID Hash, member uint64, secret crypto.Signer) (err error) {
 	c.Restart.Approvals, err = withApproval(c.Restart.Approvals, c.restartMessage(chainID), member, secret)
