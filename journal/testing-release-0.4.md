@@ -104,7 +104,7 @@ Each fix then went to a new tester, mostly for 14 to 30 minutes.
 - A liar that names a delivery's source in a refusal could keep that source behind a backlog.
 - A hold that goes ahead has its envelope's latest time, which could cancel a release that follows alone. An `OPEN` goes ahead and leaves no copy.
 - An approved standby that is cut off keeps its seat beside a barred twin. A twin that hangs while it opens its ledger is never replaced beside a barred standby.
-- `GetAdmission`, `GetStatement`, an observer's feed and the console say `not_found` for what the node lacks.
+- `GetAdmission`, `GetStatement`, an observer's feed and the console say `not_found` for what the node lacks. Refuted as a wrong answer: see [bug 1812](bugs/bug-1812-a-failing-bucket-denies-an-authorisation.md).
 - `user revoke` of an operator's own key, and lines of a file, name no amendment that they drop.
 - In version 5, release 0.3's `build check` still calls its build approved.
 - Nobody played the rations beside released nodes, the console's fixes, or bugs 1260 and 1840.

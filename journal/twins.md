@@ -97,3 +97,13 @@ The properties played one trouble at a time, so no standby was ever unfit while 
 The turns are now uneven. The twin that is tried gets 4 s, and only the other's turn is random. In 600 seeds of faults for good, that left the median and the 90% at 4.9 and 9.7 s, and the worst went from 26 to 19 s. That property now waits only until one machine that stays has the final block, so the others may lag.
 
 A standby now knocks before it is tried: [bug 1807](bugs/bug-1807-a-try-has-no-evidence.md). The first design turned down a bare connection, since an open port says nothing of the ledger nodes behind it. That is so, but one that can't be reached says much of the caller. So a knock never causes a takeover, and can only put one off.
+
+In 240 seeds of overlapping troubles no unfit standby took over, and no row was late for it. In 500 seeds of faults for good, the median, the 90% and the worst were 4.8, 9.6 and 19.3 s, as before.
+
+### The seeds that fail the property of lateness
+
+With the knock, 16 of 1,200 seeds fail: 279, 346, 353, 371, 560, 605, 620, 662, 772, 860, 862, 938, 1076, 1079, 1092 and 1142. In each, the late row belongs to the second trouble. By then the two runs have parted: an earlier takeover, or just another random draw, has moved the times of blocks by up to a second. So a row that made the last block before the fault in one run misses it in the other, and sits out the whole fault.
+
+To check that, we played each seed with standbys, and again alike up to the instant of the trouble, when every twin that stood by was stopped for good. In all 16, every late row then waited 8 s or more, so none fails that comparison.
+
+Of all 1,200 seeds, 228 have a late row, and only seed 97 fails it, with 10.4 s against 7.8 s. It has no takeover. After its power cut a validator drew a start that was 0.4 s later, and the row seems to have missed a block by that or by its resending. Both comparisons allow 2 s, so neither shows that a try of a sound standby is free: in seed 938, which has one, a row waited 10.2 s against 9.5 s.

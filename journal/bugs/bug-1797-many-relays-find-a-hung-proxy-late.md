@@ -40,4 +40,6 @@ The first two runs of the bold row were of a trial without the early nod. Its me
 
 **What is left.** Behind that proxy one run in five still took over 10 s. If only some links hang, nobody goes deaf, and a lone write on one is not followed up, as it was in 0.3. We did not measure hundreds of relays, and the simulator has no wariness.
 
+**Why the change that caused it stays.** Undoing it would bring back a quarter of all packets among 220 relays, and with them part of bug 1529, in which 192,000 rows were late with no faulty proxy. Behind a hung proxy this release's median is no worse than 0.3's. Only the lone write is still worse, and what matters is repeated within 3 s, which asks. A ration of late questions would sample such links, but we could not measure that among enough relays, and did not add it.
+
 **Tests.** `TestALoneWriteFindsAHungProxyWhenAllLinksAreQuiet`, `TestOneSilentConnectionCastsDoubtOnWritesThatAskedNothing`, `TestANodeThatHasGoneDeafCallsItsHigherPeersFirst` and `TestBlocksThatAreFarApartBringNoSecondCall`. `TestALoneWriteFindsAHungProxyThoughOtherLinksWork` is expected to fail.

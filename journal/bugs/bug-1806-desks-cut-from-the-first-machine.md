@@ -10,6 +10,8 @@
 
 **Tried, and undone.** Having the standby pass calls on too. With the port shut only to desks, a payment then took 7.9 s. But with it shut to the twin as well, as in the find, it still failed. And the standby's port then gave its twin's status, so `TestAStandbyKeepsUpWithTheChainAndTakesOverFromALedgerNodeThatHangs` failed.
 
-**Left to try.** A standby that checks its twin's port for desks, and tells the validator. That needs a new report on the link.
+**Also tried, and undone.** The standby connected to its twin's port for desks each second, and took over if that had worked and then failed twice. The find's payment took 8.0 s. But with the port shut only to desks it still failed. And when a firewall shut that port only between the twins, the standby took over, and a desk that knew only the first machine got no receipt. Without the change it had one in 1.9 s. So that fix made a stop of its own.
+
+**Left to try.** Passing calls on both ways, together with a takeover only if each of the two ports has been checked from the other twin.
 
 **Test.** `TestADeskThatCannotReachTheActiveFirstMachineIsServedByTheStandby`, marked as expected to fail.

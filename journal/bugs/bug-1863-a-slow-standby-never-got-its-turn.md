@@ -10,4 +10,4 @@
 
 **Cost.** The case paid after 52 s, in one run. Before the fix of bug 1803 it took 10 and 28 s, and release 0.3 stalls.
 
-**Test.** `TestAStandbyThatIsTriedInVainHasOnlyTheShortestTurn`, which had asked for 4 s on every try.
+**Test.** `TestAStandbyThatIsTriedInVainHasOnlyTheShortestTurn`, which had asked for 4 s on every try. `TestVainTriesAreForgottenInGoodTimes` checks that a later outage begins with short tries again.

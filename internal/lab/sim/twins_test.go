@@ -200,7 +200,7 @@ func (s *twinScene) passingTrouble() string {
 
 // Two runs of a seed soon differ in who proposes and which relay gets a row, and that alone moves a wait by up to a block and a
 // resending. So a row counts as on time without standbys only if it has that much to spare. Even so about one seed in 70
-// fails by chance, as it does with no standby in either run: see journal/twins.md. Trace it, and look for a takeover.
+// fails by chance, as it does with no standby in either run: see journal/twins.md. That says how to check such a seed.
 func TestStandbysMakeNoRowLate(t *testing.T) {
 	testkit.Slow(t)
 	const spare = 2 * time.Second
