@@ -10,6 +10,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | The newest decisions, of release 0.4 | |
 |---|---|
 | [testing-release-0.4](testing-release-0.4.md) | What each test found, by rank, and how much of that a fix had caused |
+| [release-0.4-at-full-size](release-0.4-at-full-size.md) | The last check of the hardest days, and what the fixes cost |
 | [strictness-put-back](strictness-put-back.md) | What became of each test that release 0.3 had loosened |
 | [joint-signatures](joint-signatures.md) | A void that covers what was signed together with the sender, and an operation that is done once |
 | [repair-in-ranges](repair-in-ranges.md) | Why repair was slow, and an archive that answers around its gaps |
@@ -1239,7 +1240,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1864](bugs/bug-1864-roots-read-took-the-notes.md) | root's `status` took a desk's notes of refusals | mended |
 | [1865](bugs/bug-1865-reads-grew-the-notes.md) | each read of events noted the same refusals again | mended |
 | [1866](bugs/bug-1866-repeated-voids-made-blocks-slow.md) | repeated voids made a block take seconds | mended |
-| [1867](bugs/bug-1867-a-restarts-renewal-leaves-out-a-stand-in.md) | after a restart, `restart lost` doesn't renew a void of a ref that was used | **open** |
+| [1867](bugs/bug-1867-a-restarts-renewal-leaves-out-a-stand-in.md) | after a restart, `restart lost` didn't renew a void of a ref that was used | mended |
 | [1868](bugs/bug-1868-a-failed-void-stops-joint-trades.md) | a user's `void` that fails still stops joint trades under that ref | mended |
 | [1869](bugs/bug-1869-a-barred-first-machine-stays-beside-a-released-standby.md) | a barred first machine didn't give way to an approved standby of release 0.3 | mended |
 | [1870](bugs/bug-1870-a-later-modification-passes-an-earlier-one.md) | in a stall, a later `MODIFY` of a trade could run before an earlier one | mended |
@@ -1251,6 +1252,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1960](bugs/bug-1960-a-returned-locks-principal-was-confirmed-twice.md) | the gateway confirmed the principal of a returned lock twice | mended |
 | [1961](bugs/bug-1961-a-carried-validator-was-unknown-to-the-roster.md) | a validator that a restart had carried could not be shut out, or return from a lost disk | mended |
 | [1962](bugs/bug-1962-a-claim-that-settled-at-once-was-not-announced.md) | a claim that settled as it was raised was never announced | mended |
+| [1963](bugs/bug-1963-the-forecast-paid-a-coupon-of-a-repaid-bond.md) | an issuer's forecast paid a coupon of a bond that will have been repaid | mended |
+| [1964](bugs/bug-1964-the-forecast-had-a-claim-that-is-never-raised.md) | the forecast had a market claim that is never raised | mended |
 
 | What no design can mend | |
 |---|---|

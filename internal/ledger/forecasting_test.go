@@ -239,3 +239,41 @@ func TestASaleThatARepaymentFreezesIsForecastToPassItsCouponOn(t *testing.T) {
 		t.Errorf("the seller was to have %v, and has %v", want, got)
 	}
 }
+
+// Bugs 1963 and 1964. The repayment is recorded a day before the coupon.
+func TestTheForecastHoldsOfACouponThatIsRecordedAfterARepayment(t *testing.T) {
+	for _, paidOn := range []instruction.Date{104, 105, 106} {
+		for _, sale := range []struct {
+			buyer        uint64
+			waits, isFOP bool
+		}{{2, true, false}, {2, false, false}, {0, true, false}, {2, true, true}} {
+			m := newRichMarket(0)
+			start := m.calendar.Start
+			coupon := instruction.Instruction{Kind: instruction.Coupon, From: instruction.Account{Member: 1, ID: payingAccount}, ISIN: ledgertest.Bonds[0], Quantity: 1, Currency: "USD", Amount: 1, Record: start(105)}
+			repayment := coupon
+			repayment.Kind, repayment.Record, repayment.Schedule.Due = instruction.Repay, start(104), start(paidOn)
+			trade := instruction.Instruction{Kind: instruction.DVP, From: instruction.Account{ID: "A"}, To: instruction.Account{Member: sale.buyer, ID: "B"}, ISIN: coupon.ISIN, Quantity: 500, Currency: "USD", Amount: 9,
+				Schedule: instruction.Schedule{Due: start(104), Wait: sale.waits}}
+			if sale.isFOP {
+				trade.Kind, trade.Currency, trade.Amount = instruction.FOP, "", 0
+			}
+			m.block(start(102), trade, coupon, repayment)
+			expected := map[uint64]map[string]*big.Int{}
+			for _, member := range richMembers {
+				days, _ := m.forecast(t, member, 1000)
+				expected[member] = m.cash(member)
+				for _, day := range days {
+					expected[member][day.Account] = day.Closing
+				}
+			}
+			for m.now < start(110) {
+				m.block(m.now + richDay/4)
+			}
+			for member, want := range expected {
+				if got := m.cash(member); fmt.Sprint(got) != fmt.Sprint(want) {
+					t.Errorf("repaid on day %d, with the sale %+v, member %d was to have\n%v, and has\n%v", paidOn, sale, member, want, got)
+				}
+			}
+		}
+	}
+}

@@ -63,9 +63,11 @@ func New(member Member, calendar genesis.Calendar, now int64, payouts []*Payout,
 	for _, p := range payouts {
 		p.Due, p.bought = max(state.OnBusinessDay(p.Due, calendar), now), map[string]int64{}
 		f.byBond[p.Terms.ISIN] = append(f.byBond[p.Terms.ISIN], p)
+	}
+	for _, p := range payouts {
 		if payer := p.Terms.From; payer.Member == member.ID {
 			p.Concerns = true
-			if total, fits := p.Terms.Entitlement(p.Supply); fits && p.Step != instruction.Paying {
+			if total, fits := p.Terms.Entitlement(p.Supply); fits && p.Step != instruction.Paying && !f.followsRepayment(p.Terms) {
 				f.book.add(payer.ID, p.Terms.Currency, p.Due, payoutsOut, total)
 			}
 		}
@@ -157,7 +159,7 @@ func (f *Forecast) addUnapproved(t *trade) {
 	case t.Kind == instruction.Withdraw && t.ours[from]:
 		f.book.add(t.From.ID, t.Currency, f.now, pendingOut, t.Amount)
 	case t.Kind.IsPayout() && t.ours[from]:
-		if total, fits := t.Entitlement(f.member.Supply(t.ISIN)); fits {
+		if total, fits := t.Entitlement(f.member.Supply(t.ISIN)); fits && !f.followsRepayment(&t.Instruction) {
 			f.book.add(t.From.ID, t.Currency, max(state.OnBusinessDay(max(t.Schedule.Due, t.Record), f.calendar), f.now), pendingOut, total)
 		}
 	}
@@ -178,7 +180,7 @@ func (f *Forecast) dueOfClaim(claim *instruction.Instruction) int64 {
 func (f *Forecast) addOpening(t *trade, at int64) bool {
 	left := t.Quantity - t.Progress.Total.Quantity
 	repayment, endsAt := f.repaymentBy(t.ISIN, at), at
-	if repayment != nil { // It is frozen, and owes its bonds until they are repaid.
+	if repayment != nil && (t.WaitsForObstacles || !t.isFirm) { // It is frozen, and owes its bonds until they are repaid.
 		endsAt = repayment.Due
 	}
 	if t.Schedule.Repo.Due == 0 && len(f.byBond[t.ISIN]) > 0 {
@@ -237,6 +239,12 @@ func (f *Forecast) repaymentBy(isin string, at int64) *Payout {
 		}
 	}
 	return nil
+}
+
+// followsRepayment reports whether a payout's bond will have been repaid by its record time, so that nobody holds it.
+func (f *Forecast) followsRepayment(payout *instruction.Instruction) bool {
+	repayment := f.repaymentBy(payout.ISIN, payout.Record)
+	return repayment != nil && repayment.Due < payout.Record
 }
 
 // addClaims has a side pass on the coupons whose record times come while it owes some bonds.
@@ -305,7 +313,7 @@ func (f *Forecast) AddCash(account, currency string, balance uint64) {
 func (f *Forecast) AddHolder(p *Payout, account string, held uint64) {
 	quantity := uint64(max(addWithin(int64(held), p.bought[account]), 0))
 	delete(p.bought, account)
-	if repayment := f.repaymentBy(p.Terms.ISIN, p.Terms.Record); repayment != nil && repayment != p && repayment.Due < p.Terms.Record {
+	if f.followsRepayment(p.Terms) {
 		quantity = 0
 	}
 	p.Concerns = p.Concerns || held > 0 || quantity > 0

@@ -135,9 +135,9 @@ type OpenTrade struct {
 	// FromCash and ToCash name those, in a page of a listing from protocol version 4 on.
 	FromCash, ToCash string
 	// For a forecast: NoClaims says that it raises no market claims, and MayNotSettle that the other side, or
-	// something outside the ledger, has yet to come.
-	NoClaims, MayNotSettle bool
-	FirstDue               instruction.Date
+	// something outside the ledger, has yet to come. WaitsForObstacles says that a freeze doesn't end it.
+	NoClaims, MayNotSettle, WaitsForObstacles bool
+	FirstDue                                  instruction.Date
 }
 
 // An Origin is the state from which a chain continues another, while its open instructions are being added.

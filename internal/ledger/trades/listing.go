@@ -14,7 +14,8 @@ func (t *trade) appendListed(items []state.OpenTrade, member uint32) []state.Ope
 		if (open.Sender == member || isShared) && t.kind != instruction.Cancel {
 			items = append(items, state.OpenTrade{Body: open.Body, Step: t.shownStep(), Progress: t.progress(), Lapse: t.lapse,
 				SellersBody: t.sellersBodyFor(open.Body), Cash: t.cashAccountsOf(member),
-				FirstDue: instruction.Date(t.day), NoClaims: t.extra().noClaims || t.agreed != instruction.BothSides, MayNotSettle: t.kind.OneSided() && !t.matched})
+				FirstDue: instruction.Date(t.day), NoClaims: t.extra().noClaims || t.agreed != instruction.BothSides, MayNotSettle: t.kind.OneSided() && !t.matched,
+				WaitsForObstacles: t.waitsForObstacles()})
 		}
 	}
 	return items
