@@ -1254,6 +1254,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1962](bugs/bug-1962-a-claim-that-settled-at-once-was-not-announced.md) | a claim that settled as it was raised was never announced | mended |
 | [1963](bugs/bug-1963-the-forecast-paid-a-coupon-of-a-repaid-bond.md) | an issuer's forecast paid a coupon of a bond that will have been repaid | mended |
 | [1964](bugs/bug-1964-the-forecast-had-a-claim-that-is-never-raised.md) | the forecast had a market claim that is never raised | mended |
+| [1965](bugs/bug-1965-a-line-that-was-open-again-counted-as-refused.md) | after a restart, a line that was open or settled counted as refused | mended |
 
 | What no design can mend | |
 |---|---|

@@ -98,7 +98,10 @@ func TestADeskThatKeepsNoReceiptsPaysNothingTwiceIfItSendsAllAgain(t *testing.T)
 	d.fail("pay --ref KEPT --timeout 3m"+terms+key, "short of cash")
 	d.succeed("pay --ref OLD-HELD" + waits)
 	d.succeed("pay --ref OLD-CANCELLED" + waits)
+	clitest.WriteText(t, d.dir, "old.csv", "ref,kind,from_member,from_account,to_member,to_account,currency,amount,hold,wait\nREOPENED,PAY,3,1,4,1,USD,1.00,true,true\n")
+	d.succeed("submit old.csv" + key)
 	d.restartFromBackup(func() {
+		d.succeed("cancel --target REOPENED --timeout 3m" + key)
 		d.succeed("void --ref VOIDED --timeout 3m" + key)
 		sendAll()
 		stopOldTrades()
@@ -133,6 +136,9 @@ func TestADeskThatKeepsNoReceiptsPaysNothingTwiceIfItSendsAllAgain(t *testing.T)
 	}
 	d.fail("submit open.csv --receipts open.jsonl"+key, "cancelled", "1 refused")
 	d.fail("pay --ref OLD-CANCELLED"+waits, "refused: cancelled")
+	if status, output := exitOf(t, d.dir, "submit old.csv"+key); status != 0 || !strings.Contains(output, "1 open") { // Bug 1965.
+		t.Errorf("a line that is open again has status %d:\n%s", status, output)
+	}
 	d.await("status OLD-HELD"+key, "on hold")
 	d.succeed("pay --ref RETRY" + terms + key) // There is cash for only one.
 

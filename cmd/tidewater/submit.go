@@ -87,8 +87,8 @@ type fileSubmission struct {
 	// signer has the first key.
 	signer instruction.Signer
 	tally  tally
-	// undone has the outcomes of the lines whose refusals a restart has given up, by their indexes.
-	undone  map[int]instruction.Outcome
+	// undone has the lines whose refusals a restart has given up, by their indexes.
+	undone  map[int]undoneLine
 	refused receiptfile.Batch
 	// If receipts are kept, they go into either allReceipts or folder.
 	allReceipts *receiptfile.Writer
@@ -189,15 +189,20 @@ func (f *fileSubmission) send(ctx context.Context, c *client.Client, lines []bul
 	f.refused = receiptfile.Batch{}
 	defer f.saveRefusals(f.refused)
 	var voids []bulk.Answer
+	var kept []int
 	began := time.Now()
 	err := bulk.Send(ctx, c, lines, f.options, func(answer bulk.Answer) error {
-		if lines[answer.Index].Instruction.Kind == instruction.Void {
+		switch _, isUndone := f.undone[answer.Index]; {
+		case isUndone && answer.Err == nil && answer.Receipt.Instruction.Kind != instruction.Void:
+			kept = append(kept, answer.Index)
+		case lines[answer.Index].Instruction.Kind == instruction.Void:
 			voids = append(voids, answer)
-			return nil
+		default:
+			return f.note(answer)
 		}
-		return f.note(answer)
+		return nil
 	})
-	if err = cmp.Or(f.noteVoids(ctx, c, began, lines, voids), err); errors.Is(err, context.Canceled) {
+	if err = cmp.Or(f.noteVoids(ctx, c, began, lines, voids), f.repeatKept(ctx, c, kept), err); errors.Is(err, context.Canceled) {
 		return undecided("", errors.New("interrupted"))
 	}
 	return err
@@ -299,8 +304,8 @@ func (f *fileSubmission) note(answer bulk.Answer) error {
 func (f *fileSubmission) noteVoids(ctx context.Context, c *client.Client, began time.Time, lines []bulk.Line, answers []bulk.Answer) (err error) {
 	verdicts, t := f.judgeVoids(ctx, c, began, lines, answers), &f.tally
 	for i, answer := range answers {
-		_, isUndone := f.undone[answer.Index]
-		if answer.Err != nil || isUndone && answer.Receipt.Instruction.Kind != instruction.Void && receiptfile.IsRefusal(answer.Receipt) { // That was kept.
+		undone, isUndone := f.undone[answer.Index]
+		if answer.Err != nil {
 			err = cmp.Or(err, f.note(answer))
 			continue
 		}
@@ -314,7 +319,7 @@ func (f *fileSubmission) noteVoids(ctx context.Context, c *client.Client, began 
 			line.Outcome, line.FirstOutcome, line.Error = errNotVoided.Error(), line.Outcome, strings.TrimPrefix(verdict.Error(), errNotVoided.Error()+": ")
 			t.Refused, t.unvoided = t.Refused+1, t.unvoided+1
 		} else if isUndone {
-			line.Outcome, line.Error = f.undone[answer.Index].String(), voidedInstead
+			line.Outcome, line.Error = undone.was.String(), voidedInstead
 			t.Refused++
 		} else {
 			t.Settled++

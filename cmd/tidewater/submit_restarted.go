@@ -89,8 +89,27 @@ func (d *delivery) voidIfUndone(ctx context.Context, c *client.Client, in *instr
 	return errors.Join(fmt.Errorf("refused: %v: %s", was, voidedInstead), saveJSON(d.receipt, r))
 }
 
-// voidUndoneRefusals replaces those lines, and returns the outcome that each had, by its index.
-func (f *fileSubmission) voidUndoneRefusals(verifier *receipt.Verifier, lines []bulk.Line) (_ map[int]instruction.Outcome, err error) {
+// An undoneLine is as the file has it, with the outcome that it had before the restart.
+type undoneLine struct {
+	bulk.Line
+	was instruction.Outcome
+}
+
+// repeatKept sends the lines themselves whose voids have found that the kept chain has used their refs. Each is answered as any repeat is.
+func (f *fileSubmission) repeatKept(ctx context.Context, c *client.Client, indexes []int) error {
+	lines, options := make([]bulk.Line, len(indexes)), f.options
+	for i, index := range indexes {
+		lines[i] = f.undone[index].Line
+	}
+	options.InOrder, options.Progress = false, func(int) {}
+	return bulk.Send(ctx, c, lines, options, func(answer bulk.Answer) error {
+		answer.Index = indexes[answer.Index]
+		return f.note(answer)
+	})
+}
+
+// voidUndoneRefusals replaces those lines, and returns each by its index.
+func (f *fileSubmission) voidUndoneRefusals(verifier *receipt.Verifier, lines []bulk.Line) (_ map[int]undoneLine, err error) {
 	if len(verifier.Restarts()) == 0 {
 		return nil, nil
 	}
@@ -100,14 +119,14 @@ func (f *fileSubmission) voidUndoneRefusals(verifier *receipt.Verifier, lines []
 			return nil, err
 		}
 	}
-	voided := map[int]instruction.Outcome{}
+	voided := map[int]undoneLine{}
 	for i := range lines {
 		in := &lines[i].Instruction
 		kept, isKnown := last[senderAndRef{in.Sender(), in.Ref}]
 		if was, isUndone, err := f.refusals.Undone(in); err != nil {
 			return nil, err
 		} else if isUndone && kept.outcome != instruction.Settled {
-			voided[i] = was
+			voided[i] = undoneLine{lines[i], was}
 			lines[i].Void()
 			continue
 		}
@@ -116,7 +135,7 @@ func (f *fileSubmission) voidUndoneRefusals(verifier *receipt.Verifier, lines []
 		}
 		_, err := verifier.Verify(kept.refusal)
 		if _, isUnproven := errors.AsType[*receipt.UnprovenError](err); isUnproven || errors.Is(err, receipt.ErrGivenUp) {
-			voided[i] = kept.outcome
+			voided[i] = undoneLine{lines[i], kept.outcome}
 			lines[i].Void()
 		}
 	}
