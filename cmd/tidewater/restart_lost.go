@@ -71,7 +71,7 @@ used already is renewed from the notes beside handovers.json.`,
 					return err
 				}
 				r.report.noteRestarts(c.Restarts())
-				r.report.hasPutOff = resending.PutOffAt(c.Verifier().History()) != 0
+				r.report.hasPutOff = resending.PutOffAt(c.Verifier().History()) == int64(c.Restarts()[len(c.Restarts())-1].Time)
 				last := r.report.Restarts[len(r.report.Restarts)-1]
 				if err := r.report.writeRenewal(ctx, c, signer, cmp.Or(renewalPath, fmt.Sprintf("renew-%d-%.8s.csv", signer.Member, last.ID.String()))); err != nil {
 					return err
@@ -230,6 +230,8 @@ func (r *lossReport) print(output io.Writer) error {
 	fmt.Fprintf(table, "If your gateway refuses its state, replay from %v.\n", r.Since)
 	if r.hasPutOff && len(r.Lost) > 0 {
 		fmt.Fprintf(table, "Trades and payouts that were open wait until %.0f minutes after the chain moved again. Send no line again before what funded it has settled, or it will be refused for good.\n", epoch.RenewalTime.Minutes())
+	} else if len(r.Lost) > 0 {
+		fmt.Fprintln(table, "The last restart has put nothing off. Open trades settle as soon as they are due, so stop any at once.")
 	}
 	if r.RenewalFile != "" {
 		fmt.Fprintf(table, "Before you send anything else, run: tidewater submit %s --exact-refs --key FILE\n", printable(r.RenewalFile))

@@ -96,3 +96,22 @@ func TestAPaymentThatIsSentAgainAtOnceIsNotRefusedForWhatARestartHasPutOff(t *te
 		t.Error(leaves)
 	}
 }
+
+// Bug 1941. The pause runs past Friday's end, which is the record time. Either side may be the one that the restart has kept.
+func TestATradeThatIsMatchedInThePauseKeepsItsDayAndItsClaim(t *testing.T) {
+	const minute, day = 60_000, 24 * 60 * 60_000
+	for _, kinds := range [][2]instruction.Kind{{instruction.Deliver, instruction.Receive}, {instruction.Receive, instruction.Deliver}} {
+		d := foundDepository(t, nil, nil, func(*genesis.File) {})
+		friday := d.now
+		side := func(kind instruction.Kind) instruction.Instruction {
+			return sale(kind, kind.String(), 0, 2, 10, 1, instruction.Schedule{Due: friday, Wait: true})
+		}
+		d.block(side(kinds[0]))
+		d.restartAt(friday + day - 10*minute)
+		d.block(side(kinds[1]), instruction.Instruction{Kind: instruction.Coupon, Ref: "C", From: accountOf(1), ISIN: bond, Quantity: 1, Currency: "EUR", Amount: 1, Record: friday + day})
+		d.now += 11 * minute
+		if leaves := d.block(); !slices.ContainsFunc(leaves, func(leaf string) bool { return strings.Contains(leaf, "~claim-") }) {
+			t.Errorf("with the %v kept, the record time has %v", kinds[0], leaves)
+		}
+	}
+}

@@ -140,6 +140,9 @@ func Describe(restart *epoch.Handover, from, next *epoch.Epoch) (lines []string)
 	if last != from && !haveSameRules(next, last) {
 		say("It undoes an upgrade: the chain goes back from protocol version %d and the parameters of epoch %d, to version %d and those of its base. Upgrade again before desks send.", last.Version, last.Number, next.Version)
 	}
+	if from.TrustIn(terms).OperatorsAlone && rule.ALossHoldsBackDueTimes.HoldsIn(last.Version) && !rule.ALossHoldsBackDueTimes.HoldsIn(from.Version) {
+		say("In that version nothing is put off: trades settle as soon as they are due, though their holds may be lost. Tell the members so.")
+	}
 	if !haveSameOperators(from, last) {
 		say("The members %v will be the operators again, with their keys of epoch %d.", next.OperatorMembers(), from.Number)
 	}

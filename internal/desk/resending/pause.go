@@ -35,10 +35,13 @@ const (
 // A Pause is the time for which the last restart has put things off. The zero value is ready for one client.
 type Pause struct{ end atomic.Int64 }
 
-// PutOffAt returns the time of the last restart that has put things off, in Unix milliseconds, or 0.
+// PutOffAt returns the time of the last restart that has put things off, in Unix milliseconds, or 0. Each goes by the version of
+// its own epoch, which is its base's, whatever the chain has had before or since.
 func PutOffAt(history *epoch.History) int64 {
-	if latest := history.Latest(); rule.ALossHoldsBackDueTimes.HoldsIn(latest.Version) {
-		return history.PossibleLossAt(latest.Number)
+	for _, restart := range slices.Backward(history.Restarts()) {
+		if own, _ := history.Epoch(restart.Change.Number); history.Trust(restart).OperatorsAlone && rule.ALossHoldsBackDueTimes.HoldsIn(own.Version) {
+			return history.PossibleLossAt(own.Number)
+		}
 	}
 	return 0
 }

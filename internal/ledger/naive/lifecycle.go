@@ -184,10 +184,10 @@ func (n *Ledger) tradeOf(in instruction.Instruction, own links) (t, other *trade
 	case in.Kind.OneSided():
 		t.step = instruction.Unmatched
 	}
+	t.day = n.file.Calendar().DateAt(max(t.due, n.now))
 	if other != nil && rule.ALossHoldsBackDueTimes.HoldsIn(n.protocol) {
 		t.due = max(t.due, other.due)
 	}
-	t.day = n.file.Calendar().DateAt(max(t.due, n.now))
 	if other != nil {
 		t.progress.Held, t.inSpareRoom, t.marks = t.progress.Held|other.progress.Held, other.inSpareRoom, other.marks
 		t.releasedWithinLimits, t.heldAt, t.heldIn = other.releasedWithinLimits, other.heldAt, other.heldIn

@@ -55,6 +55,7 @@ func (x *Run) enter(p *state.Prepared, t *trade, lot state.Lot, waiting *trade) 
 		t.held |= t.sidesOf(t.sides[0].Sender)
 	}
 	full := other == nil && (waiting == nil || waiting.isAside()) && !x.findRoom(t)
+	ownDue, isPutOff := t.due, other != nil && other.due > t.due && rule.ALossHoldsBackDueTimes.HoldsIn(x.Protocol)
 	switch {
 	case other != nil:
 		due := max(t.due, other.due) // They differ only if a restart has put the earlier side off.
@@ -85,9 +86,13 @@ func (x *Run) enter(p *state.Prepared, t *trade, lot state.Lot, waiting *trade) 
 		return instruction.TooManyOpen
 	}
 	t.followed = t.followed || t.isGrouped()
-	x.setFirstDay(t)
+	if isPutOff { // Its claims and its rank go by when it would have been due.
+		t.setDay(x.Calendar.DateAt(max(ownDue, x.Now)), x.Calendar)
+	} else {
+		x.setFirstDay(t)
+	}
 	outcome, moved := x.advance(t)
-	if other != nil && !outcome.Ended() && t.due > t.giveUp && rule.ALossHoldsBackDueTimes.HoldsIn(x.Protocol) {
+	if other != nil && !outcome.Ended() && t.due > t.lapse && rule.ALossHoldsBackDueTimes.HoldsIn(x.Protocol) {
 		outcome = instruction.Lapsed
 	}
 	switch {
