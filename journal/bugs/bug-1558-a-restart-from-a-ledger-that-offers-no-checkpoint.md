@@ -14,4 +14,6 @@ No block up to the base commits to that checkpoint, so a peer has nothing to che
 
 We then went for how a ledger comes to be in that state. [Bug 1813](bug-1813-no-checkpoint-to-offer-after-a-replay.md) mends two ways: a replay no longer ends in a checkpoint that is too new, and a long one no longer forgets the older one's witness. That leaves a chain's first checkpoint, a relay that was too busy to save each, and a ledger that a restart has cut back.
 
+We also tried the opening positions as the checkpoint before. The ledger replayed all its blocks, and still offered none, since a replay doesn't save the checkpoint that the last block vouches for. It would have to, and would still help only a chain that is young enough to have every block. It would also replay blocks of builds that the network has left behind, so a ledger that opens today might not. That was not kept.
+
 `TestALedgerThatSkippedACheckpointOffersOneAfterARestart`. `TestALedgerWithOnlyItsNewestCheckpointOffersOneAfterARestart` is expected to fail.
