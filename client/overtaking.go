@@ -327,7 +327,8 @@ func (c *Client) sendAhead(sender uint64) {
 }
 
 // leaveGathering takes out what goes ahead. The backlog may end a moment later, and the rest then arrive first. So one that a later
-// row depends on leaves a copy, as it would in an envelope. A stop always does, since what undoes it may be yet to come.
+// row depends on leaves a copy, as it would in an envelope. What has no source always does: a stop, since what undoes it may be yet to
+// come, and an account's opening or the like, whose dependents no key shows.
 func leaveGathering(g *gathering) {
 	if !slices.ContainsFunc(g.items, func(it *item) bool { return it.isAhead }) {
 		return
@@ -335,7 +336,7 @@ func leaveGathering(g *gathering) {
 	needed := map[footprint.Key]bool{}
 	for i, it := range slices.Backward(g.items) {
 		if it.isAhead {
-			isNeeded := footprint.Stops(it.kind)
+			isNeeded := it.source == 0
 			it.takes(true, func(key footprint.Key) { isNeeded = isNeeded || key != 0 && needed[key] })
 			if g.items[i] = nil; !isNeeded {
 				continue

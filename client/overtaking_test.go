@@ -221,3 +221,13 @@ func TestAHoldThatHasGoneAheadStillComesBeforeALaterRelease(t *testing.T) {
 		t.Errorf("they have left as %s", sent())
 	}
 }
+
+// Bug 1966.
+func TestAnAccountsOpeningThatHasGoneAheadStillComesBeforeAPaymentToIt(t *testing.T) {
+	c, sent := rationedClient(t)
+	sent(instruction.Instruction{Kind: instruction.Open, Ref: "O", To: instruction.Account{Member: 1, ID: "NEW"}})
+	sent(paying("p", "PAYS", "NEW"))
+	if clear(c.heldUp); sent() != "P;O;Op;" {
+		t.Errorf("they have left as %s", sent())
+	}
+}

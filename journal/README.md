@@ -11,6 +11,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 |---|---|
 | [testing-release-0.4](testing-release-0.4.md) | What each test found, by rank, and how much of that a fix had caused |
 | [release-0.4-at-full-size](release-0.4-at-full-size.md) | The last check of the hardest days, and what the fixes cost |
+| [weaker-promises](weaker-promises.md) | Each promise that release 0.4 words more weakly than 0.3, and why |
 | [strictness-put-back](strictness-put-back.md) | What became of each test that release 0.3 had loosened |
 | [joint-signatures](joint-signatures.md) | A void that covers what was signed together with the sender, and an operation that is done once |
 | [repair-in-ranges](repair-in-ranges.md) | Why repair was slow, and an archive that answers around its gaps |
@@ -1255,6 +1256,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1963](bugs/bug-1963-the-forecast-paid-a-coupon-of-a-repaid-bond.md) | an issuer's forecast paid a coupon of a bond that will have been repaid | mended |
 | [1964](bugs/bug-1964-the-forecast-had-a-claim-that-is-never-raised.md) | the forecast had a market claim that is never raised | mended |
 | [1965](bugs/bug-1965-a-line-that-was-open-again-counted-as-refused.md) | after a restart, a line that was open or settled counted as refused | mended |
+| [1966](bugs/bug-1966-an-opening-that-went-ahead-left-no-copy.md) | a payment could pass the opening of its account | mended |
 
 | What no design can mend | |
 |---|---|

@@ -12,6 +12,10 @@
 
 **Open.** An envelope can't be cut without its keys. An observer takes a desk's envelopes at once, so the desk never hears of the ration, and what it has sealed with rationed payments waits with them. The desk does take a stop out once a block has missed it, which costs that a block. To do so for transfers, the observer would have to pass a relay's refusal on after it has acknowledged the submission, for which the stream has no message. The same holds for a client of 0.3, whose envelopes are taken only if they have nothing rationed. `TestADeliveryLeavesAnObserversEnvelopeOfRationedPayments` is expected to fail.
 
+A later look, by reading only, found that the observer could have the desk send such an envelope again, and refuse it then. But its own client would still hold the first copy, which keeps any newer one of the same row from going ahead. And to seal a busy source apart at the desk leaves the case of two such sources. Neither was built.
+
+The rationed transfers themselves count as of their arrival, so they can miss a cut-off too. That breaks "a backlog only delays". Release 0.3 kept it up to 131,072 waiting transfers, and refused covered ones beyond that, which was bug 1441.
+
 Three waits remain by design. A request follows its own trade, also if that is rationed. A member whose waits keep coming from new accounts is rationed as a whole. And `serve` answers 429 to everything once small requests have filled it too.
 
 **Tests.** The property is `TestARationedAccountDelaysNothingElseOfItsMembers`, in the simulator. Relays: `TestARationedMembersDeliveriesThatWouldNotWaitAreTaken` and `TestAFloodFromEverNewAccountsIsRationedToo`. The client: `TestAHoldPassesItsSendersBacklogButNothingAboutItsOwnTrade`, `TestAHoldIsNotSealedWithItsSendersPayments`, `TestATransferPassesARationedAccountUnlessItMayNeedSomethingThatStays`, `TestWhatGoesAheadLeavesACopyBeforeALaterRowAboutItsTrade`, `TestAHoldLeavesAnEnvelopeThatABlockHasMissed` and `TestAHoldDoesNotWaitForAFullClient`. `serve`: `TestABacklogOfLargeRequestsLeavesRoomForAHold`.
