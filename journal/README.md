@@ -1250,6 +1250,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1921](bugs/bug-1921-a-statement-of-a-retired-table-was-taken.md) | clients took a statement of positions that a retired table had signed | mended |
 | [1922](bugs/bug-1922-a-modified-trade-stopped-failing.md) | a trade that was modified after its cut-off was listed as awaiting its date | mended |
 | [1930](bugs/bug-1930-a-payment-sent-again-before-its-funding.md) | a payment that is sent again before what funded it is refused for good | **open** |
+| [1940](bugs/bug-1940-restart-lost-promises-a-pause-that-is-not-there.md) | `restart lost` promised 30 minutes that the restart had not given | mended |
+| [1941](bugs/bug-1941-trade-matched-in-the-pause-loses-its-claim.md) | a trade that was matched again after a restart lost its market claim | mended |
 | [1960](bugs/bug-1960-a-returned-locks-principal-was-confirmed-twice.md) | the gateway confirmed the principal of a returned lock twice | mended |
 | [1961](bugs/bug-1961-a-carried-validator-was-unknown-to-the-roster.md) | a validator that a restart had carried could not be shut out, or return from a lost disk | mended |
 | [1962](bugs/bug-1962-a-claim-that-settled-at-once-was-not-announced.md) | a claim that settled as it was raised was never announced | mended |
@@ -1257,6 +1259,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1964](bugs/bug-1964-the-forecast-had-a-claim-that-is-never-raised.md) | the forecast had a market claim that is never raised | mended |
 | [1965](bugs/bug-1965-a-line-that-was-open-again-counted-as-refused.md) | after a restart, a line that was open or settled counted as refused | mended |
 | [1966](bugs/bug-1966-an-opening-that-went-ahead-left-no-copy.md) | a payment could pass the opening of its account | mended |
+| [1967](bugs/bug-1967-an-ousted-operator-replayed-its-appointment.md) | after a restart, an ousted operator could hand in its old appointment again | mended |
 
 | What no design can mend | |
 |---|---|

@@ -80,7 +80,8 @@ func (r *registry) authorise(in *instruction.Instruction) error {
 
 // followHeader starts the proposed change, or retires the old table and its operators, if the block's header says so.
 func (x *execution) followHeader() {
-	x.amending = amendments.Block{Pending: x.amendments, Members: x.present(), Scheme: x.ledger.Scheme, Height: x.Height, Time: x.block.Time}
+	x.amending = amendments.Block{Pending: x.amendments, Members: x.present(), Scheme: x.ledger.Scheme, Height: x.Height, Time: x.block.Time,
+		PossibleLossAt: x.block.PossibleLossAt}
 	if x.block.Restart != nil {
 		x.amending.FollowRestart(x.block.Restart, x.block.RestartTerms)
 	}

@@ -6,6 +6,6 @@
 
 **Cause.** Only a claim that had a step was announced. The fix of bug 1439 had added locks alone.
 
-**Fix.** Every claim's first outcome announces it.
+**Fix.** Every claim's first outcome announces it. An independent model-run test of that found two more faults: a lock's principal was now described as a repo's, if the member had one in that bond, and after a replay it was taken to have been announced already. A lock's claim is now known by its own terms in both places.
 
-**Test.** `TestAClaimThatSettlesAsItIsRaisedIsAnnounced`
+**Test.** `TestAClaimThatSettlesAsItIsRaisedIsAnnounced` and `TestALocksPrincipalIsAnnouncedAsSuchBesideARepoAndAfterAReplay`.

@@ -10,6 +10,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/desk/book"
+	"github.com/tidewater-clearing/tidewater/internal/desk/iso20022"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
@@ -116,7 +117,7 @@ func (g *Gateway) announceOwed() {
 }
 
 // wasRaisedBeforeReplay reports whether a receipt is a later step of a claim that the lost state has announced. A claim is
-// raised as of its record time.
+// raised as of its record time, but for a lock's principal, which has only one outcome.
 func (g *Gateway) wasRaisedBeforeReplay(r *receipt.Receipt) bool {
-	return r.Instruction.Kind == instruction.Claim && uint64(r.Instruction.Record) < min(g.Progress.Cursor.Time, r.AsOf())
+	return r.Instruction.Kind == instruction.Claim && !iso20022.IsProceedsOfLock(&r.Instruction) && uint64(r.Instruction.Record) < min(g.Progress.Cursor.Time, r.AsOf())
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/desk/iso20022/messagetest"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/testkit"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
 
 func TestALockedTradeIsReportedAndConfirmedOnlyOnceItIsDelivered(t *testing.T) {
@@ -242,4 +243,31 @@ func TestThePrincipalOfAReturnedLockIsConfirmedOnceToEachAccount(t *testing.T) {
 		t.Errorf("it says %q, want %q, in\n%s", said, want, o.summary())
 	}
 	o.validate()
+}
+
+// Bug 1962.
+func TestALocksPrincipalIsAnnouncedAsSuchBesideARepoAndAfterAReplay(t *testing.T) {
+	for _, isReplayed := range []bool{false, true} {
+		o := inMemory(t)
+		repo := o.purchase("R", 500)
+		repo.Kind, repo.Schedule.Partial, repo.Schedule.Repo = instruction.DVP, false, instruction.Repo{Due: midnight.AddDate(0, 0, 6).UnixMilli(), Amount: 501_30}
+		o.offerAndSettle(repo)
+		side := ledgertest.Locked(o.purchase("LOCKED", 100), 3)
+		side.Currency, side.Amount = "", 0
+		for _, side.Kind = range []instruction.Kind{instruction.DeliverFree, instruction.ReceiveFree} {
+			o.offerAndSettle(side)
+		}
+		o.offer(instruction.Instruction{Kind: instruction.Repay, Ref: "P", From: side.From, ISIN: bond, Quantity: 100, Currency: "USD", Amount: 1_00}, 0, 3)
+		if o.settle(); isReplayed {
+			o.now, o.replayFrom = midnight.AddDate(0, 0, 4), must.Get(instruction.ParseDate("2027-01-05"))
+			o.settle()
+			o.loseState()
+			o.settle()
+		}
+		before := len(o.received)
+		o.offerAndSettle(instruction.Instruction{Kind: instruction.Cancel, Ref: "END", By: 3, Target: "LOCKED", TargetSender: new(uint64(1))})
+		if said := fmt.Sprintf("%s", o.received[before:]); strings.Count(said, "repaid while they were locked") != 2 {
+			t.Errorf("replayed: %t. It gives\n%s", isReplayed, o.summary())
+		}
+	}
 }

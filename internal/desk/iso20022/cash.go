@@ -116,7 +116,7 @@ func bankTransactionCode(in *instruction.Instruction, isDebit bool) *element {
 	}
 	switch transfer := pick(isDebit, "ICDT", "RCDT"); in.Kind {
 	case instruction.Coupon, instruction.Interest, instruction.Claim:
-		code = [3]string{"SECU", "CUST", pick(isProceedsOfLock(in), "REDM", "INTR")}
+		code = [3]string{"SECU", "CUST", pick(IsProceedsOfLock(in), "REDM", "INTR")}
 	case instruction.Repay, instruction.Principal:
 		code = [3]string{"SECU", "CUST", "REDM"}
 	case instruction.Pay, instruction.EndPledge, instruction.TakeOver:

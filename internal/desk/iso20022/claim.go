@@ -24,8 +24,8 @@ func asPayment(claim *receipt.Receipt) *receipt.Receipt {
 	return &shown
 }
 
-// isProceedsOfLock reports whether a claim moves the cash for which locked bonds have been repaid.
-func isProceedsOfLock(in *instruction.Instruction) bool {
+// IsProceedsOfLock reports whether a claim moves the cash for which locked bonds have been repaid.
+func IsProceedsOfLock(in *instruction.Instruction) bool {
 	source, isSetAside := in.From.Source()
 	return in.Kind == instruction.Claim && isSetAside && source.Locked() == in.From
 }
@@ -38,7 +38,7 @@ func (t *trade) announceClaim(r *receipt.Receipt, closesRepo bool) Reply {
 	code := "CLAI"
 	if closesRepo {
 		code, reason = "TRAN", "The bond has been repaid, so the repo closes in cash: the principal against the closing amount."
-	} else if isProceedsOfLock(claim) {
+	} else if IsProceedsOfLock(claim) {
 		code, reason = "TRAN", fmt.Sprintf("It is the principal of %s that were repaid while they were locked.", t.quantityInWords(claim.ISIN, claim.Quantity))
 	}
 	return t.reply(Generation,

@@ -53,7 +53,7 @@ func (d *Desk) reportSide(r *receipt.Receipt, source *Message, background Backgr
 		r.Instruction.Amount = background.SellersAmount
 	}
 	if r.Instruction.Kind == instruction.Claim && previous == 0 {
-		notice := []Reply{shown(&asPayment(r).Instruction).announceClaim(r, background.ClosesRepo)}
+		notice := []Reply{shown(&asPayment(r).Instruction).announceClaim(r, background.ClosesRepo && !IsProceedsOfLock(&r.Instruction))}
 		if background.Previous = instruction.AwaitingLink; r.Outcome.Ended() { // Nothing else would name its trade.
 			return append(notice, d.reportSide(r, source, background, toPayer)...)
 		}

@@ -435,3 +435,55 @@ func TestTransfersResumeFromABackupThatIsOlderThanAHandoverAndARestart(t *testin
 		})
 	}
 }
+
+// Bug 1967. Each is made after the backup, so the lost chain may have undone it since.
+func TestNoListOfOperatorsOrUpgradeIsReplayedAfterARestart(t *testing.T) {
+	testkit.Slow(t)
+	for name, termsOf := range map[string]func(*epoch.Epoch) epoch.Terms{
+		"a list": func(*epoch.Epoch) epoch.Terms {
+			successor := ledgertest.Signer(ledgertest.Members[2], 0)
+			return &epoch.SetOperators{Operators: []epoch.Operator{{Member: successor.Member, Key: publicOf(successor.Secret)}}, Threshold: 1}
+		},
+		"an upgrade": func(e *epoch.Epoch) epoch.Terms {
+			terms := &epoch.Upgrade{Version: e.Version, Parameters: e.Parameters}
+			terms.Parameters.Observers = !e.Parameters.Observers
+			return terms
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := must.Get(Study{Stakes: []uint64{150, 100, 100, 100, 5, 5}, Parameters: withRelays(4), Changes: true}.world(0))
+			o, keeper := &w.operators, w.machines[0]
+			o.anchor, w.judge.earlier = keeper, map[uint64]*naive.Ledger{}
+			w.warmUp().run(5 * time.Second)
+			isMade := func(amendment *epoch.Amendment) bool {
+				before := w.history.Latest().Number
+				o.amend(amendment)
+				expect(t, w, 2*time.Minute, "it is answered, and nothing waits", func() bool {
+					pending := &w.judge.ledger.Amendments
+					return o.desks.allAnswered() && pending.Next == nil && len(pending.Waiting) == 0
+				})
+				return w.history.Latest().Number > before
+			}
+			backup, base := keeper.disk.Backup(), o.epoch()
+			first := o.approve(termsOf(base))
+			if !isMade(first) {
+				t.Fatal("it was not made")
+			}
+			for _, m := range w.machines {
+				release := m.holdDown()
+				m.restoreLedger(w.newDrive().Memory)
+				w.judge.forgive(m)
+				release()
+			}
+			keeper.restoreLedger(backup)
+			w.goBackTo(w.halt(w.machines).finish(t, restart.Options{DeclareLoss: true}).Header.Height)
+			expectTransfer(t, w, time.Minute)
+			if o.seen.Height = 0; isMade(first) {
+				t.Error("it was made a second time")
+			} else if !isMade(o.approve(termsOf(base))) {
+				t.Error("the operators can't make it anew")
+			}
+		})
+	}
+}

@@ -38,6 +38,8 @@ type Block struct {
 	Height  uint64
 	// Time is in Unix milliseconds.
 	Time int64
+	// PossibleLossAt is as epoch.History.PossibleLossAt. A relay's admission leaves it out, and so that refusal to the ledger.
+	PossibleLossAt int64
 
 	copied bool
 	// checks counts the amendments that the block has checked in full, against ChecksPerBlock. anyonesChecks does the

@@ -10,6 +10,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/rule"
 )
 
 // Checking an amendment takes milliseconds, a hundred times what a transfer does, and a change stays in every desk's
@@ -52,6 +53,7 @@ type check struct {
 	amendments *Pending
 	scheme     chain.Scheme
 	now        int64
+	lossAt     int64
 	sender     uint64
 	amendment  *epoch.Amendment
 	// original is the pending amendment of which this one is a copy, or nil.
@@ -68,7 +70,7 @@ func (a *Pending) Authorise(petition *instruction.Instruction) error {
 }
 
 func (b *Block) newCheck(sender uint64) *check {
-	return &check{members: b.Members, amendments: b.Pending, scheme: b.Scheme, now: b.Time, sender: sender}
+	return &check{members: b.Members, amendments: b.Pending, scheme: b.Scheme, now: b.Time, lossAt: b.PossibleLossAt, sender: sender}
 }
 
 // Amend carries out an Amend or a Petition.
@@ -235,6 +237,13 @@ func (c *check) screenOperatorKey(terms *epoch.ReplaceOperatorKey) error {
 	return nil
 }
 
+// mayHaveBeenUndone is for what a restart doesn't carry, and so can't know to have been made. A build's approval, above all, may well be
+// signed in the halt and handed in afterwards.
+func (c *check) mayHaveBeenUndone() bool {
+	_, appoints := c.amendment.Terms.(*epoch.SetOperators)
+	return (appoints || trackOf(c.amendment) == upgradeTrack) && int64(c.amendment.Serial) < c.lossAt && rule.ALossEndsOldDrafts.HoldsIn(c.amendments.Epoch.Version)
+}
+
 // screenOperators screens an amendment that the operators have approved. That includes two checks that package epoch
 // can't make: no operator that approves it or that it brings in may be suspended, or have replaced the named key as a member.
 func (c *check) screenOperators() error {
@@ -247,6 +256,8 @@ func (c *check) screenOperators() error {
 	case c.original != nil:
 	case c.amendment.After != last || c.amendment.Serial <= last:
 		return c.overtakenBy(last)
+	case c.mayHaveBeenUndone():
+		return fmt.Errorf("%w: it is from before the restart", epoch.ErrReplay)
 	case newcomersIn(c.amendment) > maxNewcomers:
 		return fmt.Errorf("one amendment can add %d validators at most", maxNewcomers)
 	case len(earlier) >= perChange[track] || newcomersIn(earlier...)+newcomersIn(c.amendment) > maxNewcomers:

@@ -251,6 +251,9 @@ func (n *Ledger) screen(sender uint64, amendment *epoch.Amendment) instruction.O
 	case *epoch.SetBuilds, *epoch.SetOperators, *epoch.SetRelays, *epoch.SetStakes, *epoch.Upgrade:
 		isNew, last := n.Amendments.originalOf(amendment) == nil, slices.Max(append([]uint64{0}, n.Amendments.serials[track(amendment)]...))
 		refused = instruction.IsPetitioner(sender) || isNew && (amendment.Serial <= last || amendment.After != last) || newcomers(amendment) > 32
+		if _, appoints := amendment.Terms.(*epoch.SetOperators); isNew && (appoints || track(amendment) == upgrade) && rule.ALossEndsOldDrafts.HoldsIn(n.protocol) {
+			refused = refused || amendment.Serial < uint64(n.Amendments.possibleLossAt)
+		}
 		noRoom = isNew && (len(n.Amendments.inTrack(track(amendment))) == map[int]int{table: 16, upgrade: 1}[track(amendment)] ||
 			track(amendment) == table && newcomers(n.Amendments.Waiting...)+newcomers(amendment) > 32 ||
 			slices.ContainsFunc(n.Amendments.inTrack(track(amendment)), n.awaitsRestoration))

@@ -124,6 +124,10 @@ const LargestStakesGetKeysFirst Rule = 5
 // RestartsOverruleStakes withdraws a waiting amendment that sets a stake which a restart sets. Before, it was made afterwards.
 const RestartsOverruleStakes Rule = 5
 
+// ALossEndsOldDrafts refuses a list of operators or an upgrade that was made before a restart that may have lost receipts. Before, anyone
+// could hand in again one that the lost chain had made and then undone.
+const ALossEndsOldDrafts Rule = 5
+
 // ALossHoldsBackDueTimes puts off trades, payouts and notices after a restart that may have lost receipts. Before, the first block settled
 // what had been held or cancelled on the lost chain.
 const ALossHoldsBackDueTimes Rule = 5
