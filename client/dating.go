@@ -44,11 +44,11 @@ func dateReleases(items []*item, holdsAreDated bool) []*item {
 		case p == nil:
 			p = &part{}
 			newest[it.subject] = p
-		case holdsAreDated && kind == instruction.Hold && p.hasRelease && cmp.Or(it.class.asOf, math.MaxInt64) > p.time:
-			p = p.successor()
+		case holdsAreDated && kind == instruction.Hold && p.sinceRelease > 0 && cmp.Or(it.class.asOf, math.MaxInt64) > p.time:
+			p = p.successor(p.sinceRelease)
 			newest[it.subject], all = p, append(all, p.items...)
 		case holdsAreDated && kind == instruction.Release && it.decidedAt() < p.heldAt:
-			p, it.class.asOf = p.successor(), it.decidedAt()
+			p, it.class.asOf = p.successor(len(p.items)), it.decidedAt()
 			all = append(all, p.items...)
 		}
 		if p.time == 0 {
@@ -73,15 +73,17 @@ type part struct {
 	items []*item
 	time  int64
 	// heldAt is when the latest of its holds was decided.
-	heldAt     int64
-	hasRelease bool
+	heldAt int64
+	// sinceRelease is the index after its last release, or 0.
+	sinceRelease int
 }
 
-// successor returns a part with no time yet, and with copies of what nothing may pass.
-func (p *part) successor() *part {
+// successor returns a part with no time yet, and with copies of what nothing may pass. From an index on that includes
+// holds, which would otherwise outlast a release in the new part.
+func (p *part) successor(holdsFrom int) *part {
 	next := &part{}
-	for _, it := range p.items {
-		if kind := it.draft.Kind; kind != instruction.Hold && kind != instruction.Release {
+	for i, it := range p.items {
+		if kind := it.draft.Kind; kind != instruction.Release && (kind != instruction.Hold || i >= holdsFrom) {
 			next.items = append(next.items, it.standIn())
 		}
 	}
@@ -90,15 +92,17 @@ func (p *part) successor() *part {
 
 func (p *part) add(it *item) {
 	switch at, isRelease := cmp.Or(it.class.asOf, math.MaxInt64), it.draft.Kind == instruction.Release; {
-	case isRelease && p.hasRelease:
+	case isRelease && p.sinceRelease > 0:
 		p.time = min(p.time, at)
 	case isRelease:
-		p.time, p.hasRelease = at, true
-	case !p.hasRelease:
+		p.time = at
+	case p.sinceRelease == 0:
 		p.time = max(p.time, at)
 	}
 	if p.items = append(p.items, it); it.draft.Kind == instruction.Hold {
 		p.heldAt = max(p.heldAt, it.decidedAt())
+	} else if it.draft.Kind == instruction.Release {
+		p.sinceRelease = len(p.items)
 	}
 }
 

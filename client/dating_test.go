@@ -86,6 +86,13 @@ func (b *backlog) judgeLanding(envelopes [][]instruction.Instruction, target str
 	if holdsAreDated && lastHold > lastRelease && heldAt < lastHold {
 		return fmt.Errorf("the last word was a hold at %d, but the trade is held as of %d", lastHold, heldAt)
 	}
+	for _, in := range slices.Backward(b.given) {
+		if in.Target == target && in.Kind == instruction.Hold {
+			break
+		} else if in.Target == target && in.Kind == instruction.Release && b.decided[in.Ref] >= lastHold && heldAt != 0 {
+			return fmt.Errorf("the last word was the release %s, but the trade is held", in.Ref)
+		}
+	}
 	return nil
 }
 

@@ -1260,6 +1260,10 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1965](bugs/bug-1965-a-line-that-was-open-again-counted-as-refused.md) | after a restart, a line that was open or settled counted as refused | mended |
 | [1966](bugs/bug-1966-an-opening-that-went-ahead-left-no-copy.md) | a payment could pass the opening of its account | mended |
 | [1967](bugs/bug-1967-an-ousted-operator-replayed-its-appointment.md) | after a restart, an ousted operator could hand in its old appointment again | mended |
+| [1968](bugs/bug-1968-an-observer-never-reached-a-standby.md) | an observer never reached a standby | mended |
+| [1969](bugs/bug-1969-a-late-agent-dates-a-payment-on-a-closed-day.md) | a late agent dates its payment on a closed day | **open** |
+| [1970](bugs/bug-1970-bucket-check-fails-for-a-volume-that-was-given-up.md) | after a restart, `bucket check` fails for a volume whose end was given up | **open** |
+| [1971](bugs/bug-1971-a-later-validators-standby-has-no-address.md) | the standby of a validator that joined later has no address | **open** |
 
 | What no design can mend | |
 |---|---|

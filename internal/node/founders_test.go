@@ -17,7 +17,7 @@ func TestAfterAMigrationTheListOfAddressesStillHasOnlyTheFounders(t *testing.T) 
 	f := front{network: must.Get(chain.NewNetwork(&file, nil))}
 	f.Home.Paths.Addresses = filepath.Join(t.TempDir(), "addresses.csv")
 	must.Succeed(t, config.WriteAddresses(f.Home.Paths.Addresses, []config.Address{{Peer: "north.example:7400", API: "https://north.example:7401"}}))
-	if founders, err := f.readFounders(); err != nil || len(founders) != 1 {
+	if founders, _, err := f.readFounders(); err != nil || len(founders) != 1 {
 		t.Errorf("got %v, %v", founders, err)
 	}
 }

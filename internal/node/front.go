@@ -91,21 +91,25 @@ func (f *front) prepare() error {
 	return lock.Close()
 }
 
-// readFounders reads the addresses of the validators in the genesis. It returns nil if no file of addresses is set, and
-// the validator then asks its peers for them.
-func (f *front) readFounders() (founders []epoch.Addresses, err error) {
+// readFounders reads the addresses of the validators in the genesis, and their standbys' by those of their APIs. It returns nil if no file
+// of addresses is set, and the validator then asks its peers for them.
+func (f *front) readFounders() (founders []epoch.Addresses, standbys map[string]string, err error) {
 	path := f.Home.Paths.Addresses
 	if path == "" {
-		return nil, nil
+		return nil, nil, nil
 	}
 	addresses, err := config.ReadAddresses(path)
 	if validators := f.network.Genesis.Founders(); err == nil && len(addresses) != validators {
-		return nil, fmt.Errorf("%s: %d addresses for %d validators", path, len(addresses), validators)
+		return nil, nil, fmt.Errorf("%s: %d addresses for %d validators", path, len(addresses), validators)
 	}
+	standbys = map[string]string{}
 	for _, address := range addresses {
+		if address.Standby != address.API && address.API != "" {
+			standbys[address.API] = address.Standby
+		}
 		founders = append(founders, epoch.Addresses{Peer: address.Peer, API: address.API, Region: address.Region, Ledger: address.Ledger})
 	}
-	return founders, err
+	return founders, standbys, err
 }
 
 // qualified adds to a node's own status what only its API knows.

@@ -75,11 +75,11 @@ func (n *observerNode) currentPermit() (access.Permit, error) {
 }
 
 func (n *observerNode) open() error {
-	founders, err := n.readFounders()
+	founders, standbys, err := n.readFounders()
 	if err != nil {
 		return err
 	}
-	settings := observer.Config{Ledger: n.settings(n), OnLoop: n.loop.urgently, Key: n.networkKey(), Permit: n.currentPermit, Founders: founders}
+	settings := observer.Config{Ledger: n.settings(n), OnLoop: n.loop.urgently, Key: n.networkKey(), Permit: n.currentPermit, Founders: founders, Standbys: standbys}
 	settings.DeskHandovers = receipt.HandoversBeside(n.Home.Paths.Genesis)
 	if n.observer, err = observer.Open(settings, n.clock.Now); err != nil {
 		return err

@@ -118,7 +118,7 @@ func (v *validator) listenForPeers() (err error) {
 }
 
 func (v *validator) openEngine() error {
-	founders, err := v.readFounders()
+	founders, _, err := v.readFounders()
 	if err != nil {
 		return err
 	}

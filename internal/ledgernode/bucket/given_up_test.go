@@ -21,6 +21,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/storage/objects"
 	"github.com/tidewater-clearing/tidewater/internal/testkit"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 func newRestartable(t *testing.T, heights uint64) *world {
@@ -246,4 +247,21 @@ func TestTheBucketGivesARestartThatDropsAChangeOfOperators(t *testing.T) {
 	if founded.Latest().ID != restart.Change.Hash() {
 		t.Errorf("it gives epoch %d", founded.Latest().Number)
 	}
+}
+
+func TestABucketPassesItsCheckJustAfterARestart(t *testing.T) {
+	t.Parallel()
+	if openbug.Fails(t, 1970, "given up") {
+		return
+	}
+	w := newRestartable(t, 8)
+	a := w.newArchive(w.bucket)
+	w.grow(14, a)
+	w.fork(21, a)
+	w.restart(14)
+	b, _, err := w.restore(w.bucket)
+	must.Succeed(t, err)
+	b.start()
+	b.settle()
+	w.expectSoundBucket()
 }

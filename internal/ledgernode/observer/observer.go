@@ -54,6 +54,8 @@ type Config struct {
 	Permit func() (access.Permit, error)
 	// Founders are the addresses of the validators in the genesis.
 	Founders []epoch.Addresses
+	// Standbys has the address of a relay's standby, by that of its API.
+	Standbys map[string]string
 	// DeskHandovers is the path of the owner's handovers.json, beside which it confirms restarts. It need not exist.
 	DeskHandovers string
 }
@@ -95,7 +97,7 @@ func Open(config Config, clock func() time.Time) (_ *Observer, err error) {
 	if err != nil {
 		return nil, err
 	}
-	o.relays = newRelays(roster.New(o.history, config.Founders))
+	o.relays = newRelays(roster.New(o.history, config.Founders), config.Standbys)
 	if len(o.relays.all) == 0 {
 		return nil, errors.New("the list of addresses gives the API of no relay")
 	}
@@ -106,7 +108,7 @@ func Open(config Config, clock func() time.Time) (_ *Observer, err error) {
 	o.replica = o.node.Replica()
 	o.proven, o.checks.verifier, o.checks.byDigest = o.replica.Final(), o.replica.Verifier(), map[chain.Hash]*signatureCheck{}
 	if err = o.followRoster(); err == nil {
-		o.forwarder, err = newForwarder(o.history, confirmed, o.relays.roster())
+		o.forwarder, err = newForwarder(o.history, confirmed, o.relays.roster(), config.Standbys)
 		o.spareMemory = ledger.SpareMemory
 	}
 	if err != nil {

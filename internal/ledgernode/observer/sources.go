@@ -50,13 +50,15 @@ type relays struct {
 	mutex sync.Mutex
 	known *roster.Roster
 	all   []*relay
+	// standbys is as in Config.
+	standbys map[string]string
 	// left is the relay that was last left only for a change. fallsBack is set if another has been silent since.
 	left      *relay
 	fallsBack bool
 }
 
-func newRelays(known *roster.Roster) *relays {
-	r := &relays{known: known}
+func newRelays(known *roster.Roster, standbys map[string]string) *relays {
+	r := &relays{known: known, standbys: standbys}
 	r.list()
 	return r
 }
@@ -73,17 +75,19 @@ func (r *relays) follow(final chain.Electorate) {
 }
 
 // list rebuilds the list of relays from the roster. A relay whose number and address are unchanged keeps its record of
-// failures.
+// failures. A standby is listed with the least stake, so it is tried once the others have failed.
 func (r *relays) list() {
 	before, table := r.all, r.known.Latest.Table()
 	r.all = nil
 	for _, number := range r.known.Relays {
-		each := &relay{number: number, api: r.known.Addresses(number)[0].API}
-		if at := slices.IndexFunc(before, func(old *relay) bool { return old.number == number && old.api == each.api }); at >= 0 {
-			each = before[at]
-		}
-		if client.CheckValidatorAddress(each.api) == nil {
-			each.stake, r.all = max(table.Of(number), 1), append(r.all, each)
+		first := r.known.Addresses(number)[0].API
+		for _, each := range []*relay{{number: number, api: first, stake: max(table.Of(number), 1)}, {number: number, api: r.standbys[first], stake: 1}} {
+			if at := slices.IndexFunc(before, func(old *relay) bool { return old.number == number && old.api == each.api }); at >= 0 {
+				before[at].stake, each = each.stake, before[at]
+			}
+			if client.CheckValidatorAddress(each.api) == nil {
+				r.all = append(r.all, each)
+			}
 		}
 	}
 }

@@ -3,6 +3,11 @@ package observer
 import (
 	"log/slog"
 	"testing"
+
+	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
+	"github.com/tidewater-clearing/tidewater/internal/p2p/roster"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain/chaintest"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 )
 
 func TestAChangeOfRelaysCostsOneSilenceAtMost(t *testing.T) {
@@ -24,5 +29,19 @@ func TestAChangeOfRelaysCostsOneSilenceAtMost(t *testing.T) {
 		t.Fatal("it goes on among the silent")
 	} else if endAndTake(endAndTake(small, errLate), errLate) == small {
 		t.Error("it goes back to one that has fallen silent too")
+	}
+}
+
+// Bug 1968.
+func TestAStandbyIsTriedOnceTheFirstMachinesHaveFailed(t *testing.T) {
+	n := chaintest.New(t, []uint64{1 << 40, 1 << 40}, ledgertest.Found)
+	founders := []epoch.Addresses{{API: "https://a.example:7401"}, {API: "https://b.example:7401"}}
+	r := newRelays(roster.New(n.History, founders), map[string]string{founders[1].API: "https://standby.example:7401"})
+	for try := range 3 {
+		taken, failedBefore := r.take()
+		if isStandby := taken.api == "https://standby.example:7401" && taken.number == 1; failedBefore || isStandby != (try == 2) {
+			t.Fatalf("try %d is of %s", try, taken.api)
+		}
+		r.release(taken, false, false)
 	}
 }

@@ -49,7 +49,7 @@ func (o *Observer) survey(ctx context.Context, others ...string) error {
 	defer end()
 	history := o.history.Fork()
 	s := &survey{
-		history: history, from: history.Latest().Number, relays: newRelays(roster.New(history, o.config.Founders)),
+		history: history, from: history.Latest().Number, relays: newRelays(roster.New(history, o.config.Founders), nil),
 		asked: map[string]bool{}, end: end, overdue: time.AfterFunc(handoverTime, end),
 	}
 	defer s.overdue.Stop()

@@ -45,8 +45,8 @@ const holdsAreDatedFrom = 5;
 /**
  * byTime parts orders so that no release gets a much later order's time, with which it could lift a hold that came meanwhile.
  * Parts may arrive in any order, so all that is about one trade stays in the earliest. But if the ledger goes by the times of holds,
- * a later one needs its own, and whichever comes first, the trade ends on hold. It then follows repeats of the trade's other orders,
- * so that it passes none of them. Each part has the latest time that it may give.
+ * a later one needs its own, and whichever comes first, the trade ends on hold. It then follows repeats of the trade's other orders
+ * and unreleased holds, so that it passes none of them. Each part has the latest time that it may give.
  */
 export function byTime(orders: Order[], version: number): [number, Order[]][] {
   const spans = [{ untilMs: Infinity, orders: [] as Order[] }];
@@ -61,7 +61,8 @@ export function byTime(orders: Order[], version: number): [number, Order[]][] {
     const span = terms.kind === "HOLD" && version >= holdsAreDatedFrom ? last : spanOf.get(subject) ?? last;
     span.orders.push(...(span === spanOf.get(subject) ? [] : others), order);
     spanOf.set(subject, span);
-    if (terms.kind !== "HOLD" && terms.kind !== "RELEASE") othersOf.set(subject, others).get(subject)!.push(order);
+    if (terms.kind === "RELEASE") othersOf.set(subject, others.filter((other) => other.instruction.terms.kind !== "HOLD"));
+    else othersOf.set(subject, others).get(subject)!.push(order);
     if (terms.kind === "RELEASE") span.untilMs = Math.min(span.untilMs, order.submittedAtMs + releaseSlackMs);
   }
   return spans.map(({ untilMs, orders: part }) => [untilMs, part]);

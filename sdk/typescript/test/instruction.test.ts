@@ -206,7 +206,7 @@ test("a release is not dated by a much later order, and stays with the others ab
 
 // Bugs 1855 and 1870.
 test("a hold keeps its time behind a release, and nothing passes its trade's earlier orders", () => {
-  const orders = ["DVP", "MODIFY", "RELEASE", "HOLD", "MODIFY"].map((kind, i) => (
-    { submittedAtMs: 5000 * i, instruction: { terms: kind === "DVP" ? { kind, ref: "T" } : { kind, ref: `R-${i}`, target: "T" } } }) as unknown as Order);
-  assert.deepEqual(byTime(orders, 5).map(([datedMs, part]) => [datedMs, part.map((order) => orders.indexOf(order))]), [[11_000, [0, 1, 2]], [Infinity, [0, 1, 3, 4]]]);
+  const orders = ["DVP", "MODIFY", "RELEASE", "HOLD", "HOLD", "MODIFY"].map((kind, i) => (
+    { submittedAtMs: i === 3 ? 10_500 : 5000 * i, instruction: { terms: kind === "DVP" ? { kind, ref: "T" } : { kind, ref: `R-${i}`, target: "T" } } }) as unknown as Order);
+  assert.deepEqual(byTime(orders, 5).map(([datedMs, part]) => [datedMs, part.map((order) => orders.indexOf(order))]), [[11_000, [0, 1, 2, 3]], [Infinity, [0, 1, 3, 4, 5]]]);
 });

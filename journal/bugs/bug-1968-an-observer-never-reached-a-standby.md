@@ -1,0 +1,11 @@
+# Bug 1968: an observer never reached a standby
+
+**Found by** an independent model-run test of the operators' tools. Release 0.3 has it too, and no way to name a standby.
+
+**How it showed.** The first machines of both relays that served observers were killed. Their standbys took over, but the observer dialled only the dead machines, and its desks stalled.
+
+**Cause.** Only desks read the column `standby` of `addresses.csv`.
+
+**Fix.** An observer tries those addresses once the others have failed, and its client for submissions has them too. Its survey of handovers asks only first machines, since it waits for every answer. [Bug 1971](bug-1971-a-later-validators-standby-has-no-address.md) has the standbys that the file can't name.
+
+**Test.** `TestAStandbyIsTriedOnceTheFirstMachinesHaveFailed`
