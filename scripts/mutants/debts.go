@@ -41,7 +41,7 @@ var debtMutants = []mutant{
 	{"debts: a transfer spends what a coupon completes", ledger + "/trades/reach.go",
 		`due.Currencies[key.Asset] || `, ``, []string{ledger}},
 	{"debts: a transfer spends a coming claim's cover", ledger + "/trades/reach.go",
-		`due.Debits[key]+claimed`, `due.Debits[key]`, []string{ledger}},
+		`due.Debits[key]+claimed`, `due.Debits[key]+0*claimed`, []string{ledger}},
 	{"debts: a withdrawal overtakes the clock", ledger + "/trades/supply.go",
 		`x.Overtaking && x.Protocol >= 3`, `false`, []string{ledger}},
 	{"debts: a suspension reaches back", ledger + "/state/settle.go",

@@ -113,7 +113,7 @@ var deskMutants = []mutant{
 	{"desk: a gateway's message takes an answer from before it came", "internal/desk/gateway/questions.go",
 		`q.posedAt.Before(g.taking.listedAt)`, `false`, []string{"internal/desk/gateway"}},
 	{"desk: a file's links may be respelt", "internal/desk/bulk/refs.go",
-		`{"after", in.Schedule.After}, `, ``, []string{"cmd/tidewater"}},
+		`{"after", in.Schedule.After}, `, `{"after", ""}, `, []string{"cmd/tidewater"}},
 	{"desk: a file with an undecided line fails as if it were refused", "cmd/tidewater/submit.go",
 		`if t.Unknown > 0 {`, `if false {`, []string{"cmd/tidewater"}},
 	{"desk: void takes a cancelled sweep to have moved nothing", "receipt/receipt.go",

@@ -35,7 +35,7 @@ var historyMutants = []mutant{
 	{"history: an archive's successor is healthy at once", "internal/ledgernode/status.go",
 		`return n.becomesArchive || `, `return `, []string{"internal/ledgernode"}},
 	{"history: an archive without its bucket prunes", "internal/ledgernode/ledgernode.go",
-		`custody.HasHadBucket(c.Files, c.Data)`, `false`, []string{"internal/ledgernode"}},
+		`custody.HasHadBucket(c.Files, c.Data)`, `false && custody.HasHadBucket(c.Files, c.Data)`, []string{"internal/ledgernode"}},
 	{"history: addresses are needed for later validators", "internal/node/front.go",
 		`f.network.Genesis.Founders()`, `f.network.Table.Len()`, []string{"internal/node"}},
 	{"history: a stale key.age passes", "internal/ledgernode/bucket/settings.go",

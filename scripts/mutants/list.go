@@ -471,6 +471,8 @@ var mutants = []mutant{
 	{"a stranger gets an introduction", peer + "/lobby.go",
 		`index, found = known.Former[b.key]`, `index, found = 1, true`, []string{peer}},
 	{"a retired validator keeps its links", roster + "/roster.go",
+		`(withRetired || !r.HasRetired(validator)) && `, ``, []string{roster}},
+	{"a retired validator is still admitted", roster + "/roster.go",
 		` && !r.HasRetired(validator)`, ``, []string{roster}},
 	{"an introduction may bring a change that was never proposed", roster + "/introduction.go",
 		`case i.Change.Hash() != i.Newest.Results().Change:`, `case false:`, []string{roster}},

@@ -63,6 +63,9 @@ func TestWhoJoinsIsLetInEarlyAndWhoLeavesIsKeptLate(t *testing.T) {
 	expect("handed over", []stake.Index{0, 1, 4}, 0, 1, 2, 3, 4)
 	r = r.Next(chain.Alone(1), 0)
 	expect("done", []stake.Index{0, 4}, 0, 2, 3, 4)
+	if r.Admits(1) || !r.Admits(3) {
+		t.Errorf("one that has retired is admitted: %t, and one that awaits its stake: %t", r.Admits(1), r.Admits(3))
+	}
 }
 
 func TestAReplacedKeyIsShownUntilTheHandoverAndThenGetsOnlyIntroductions(t *testing.T) {
