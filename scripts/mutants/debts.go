@@ -39,7 +39,7 @@ var debtMutants = []mutant{
 	{"debts: a transfer spends a due trade's cover", ledger + "/trades/contests.go",
 		`left := held - leg.quantity`, `left := held`, []string{ledger}},
 	{"debts: a transfer spends what a coupon completes", ledger + "/trades/reach.go",
-		`due.Currencies[key.Asset] || `, ``, []string{ledger}},
+		`due.Currencies[key.Asset] || `, `false && due.Currencies[key.Asset] || `, []string{ledger}},
 	{"debts: a transfer spends a coming claim's cover", ledger + "/trades/reach.go",
 		`due.Debits[key]+claimed`, `due.Debits[key]+0*claimed`, []string{ledger}},
 	{"debts: a withdrawal overtakes the clock", ledger + "/trades/supply.go",
