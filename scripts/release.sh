@@ -21,9 +21,9 @@ archive() {
   fi
   # Static, so that it runs on any Linux. The portable BLS library chooses its instructions when it starts.
   local -x GOOS=linux GOARCH=$architecture CGO_ENABLED=1 CC=$compiler CGO_CFLAGS='-O2 -D__BLST_PORTABLE__'
-  go build -trimpath -tags netgo,osusergo,nopkcs11 -ldflags '-s -buildid= -linkmode external -extldflags -static' -o "$work/$name/" ./cmd/...
+  go build -buildvcs=true -trimpath -tags netgo,osusergo,nopkcs11 -ldflags '-s -buildid= -linkmode external -extldflags -static' -o "$work/$name/" ./cmd/...
   # Only a program that is linked dynamically can load an HSM's module.
-  go build -trimpath -tags netgo,osusergo -ldflags '-s -buildid=' -o "$work/$name/hsm/" ./cmd/tidewater
+  go build -buildvcs=true -trimpath -tags netgo,osusergo -ldflags '-s -buildid=' -o "$work/$name/hsm/" ./cmd/tidewater
   # The documents link to the schema, the clients, the examples and the journal, so the whole tree goes with them.
   git archive HEAD | tar --extract --directory "$work/$name"
   tar --create --directory "$work" --sort=name --mtime="@$(git log -1 --format=%ct)" --owner=0 --group=0 --numeric-owner --mode=u+w,go=rX "$name" |

@@ -136,9 +136,7 @@ func TestADeskThatKeepsNoReceiptsPaysNothingTwiceIfItSendsAllAgain(t *testing.T)
 	}
 	d.fail("submit open.csv --receipts open.jsonl"+key, "cancelled", "1 refused")
 	d.fail("pay --ref OLD-CANCELLED"+waits, "refused: cancelled")
-	if status, output := exitOf(t, d.dir, "submit old.csv"+key); status != 0 || !strings.Contains(output, "1 open") { // Bug 1965.
-		t.Errorf("a line that is open again has status %d:\n%s", status, output)
-	}
+	d.fail("submit old.csv"+key, "1 open, 0 refused", "cancel it again") // Bug 1965.
 	d.await("status OLD-HELD"+key, "on hold")
 	d.succeed("pay --ref RETRY" + terms + key) // There is cash for only one.
 
@@ -242,9 +240,10 @@ func TestAfterARestartNothingIsSentWithoutItsHoldOrBeforeItsFunds(t *testing.T) 
 	const key, head = " --key members/3.key --timeout 3m", "ref,kind,from_member,from_account,to_member,to_account,currency,amount,wait,hold\n"
 	const pay, waits = "pay --from 3/1 --to 4/1 --currency USD --ref ", " --amount 90000000 --wait-if-short --no-wait"
 	const served = `[{"ref":"SERVED","kind":"PAY","from_member":3,"from_account":"1","to_member":4,"to_account":"1","currency":"USD","amount":1000000100}]`
+	const joint = "transfer --ref JOINT --from 2/1 --to 3/1 --isin XS0000000017 --quantity 1 --currency USD --amount 90000000 --wait-if-short --no-wait --key members/2.key" + key
 	isHeldBack := func(command, reason string) {
 		t.Helper()
-		if status, output := exitOf(t, d.dir, command+key); status != 3 || !strings.Contains(output, "nothing was sent") || !strings.Contains(output, reason) {
+		if status, output := exitOf(t, d.dir, command); status != 3 || !strings.Contains(output, "nothing was sent") || !strings.Contains(output, reason) {
 			t.Errorf("%s has status %d:\n%s", command, status, output)
 		}
 	}
@@ -255,20 +254,29 @@ func TestAfterARestartNothingIsSentWithoutItsHoldOrBeforeItsFunds(t *testing.T) 
 	d.restartFromBackup(func() {
 		d.succeed("submit held.csv" + key)
 		d.succeed(pay + "RELEASED" + waits + key)
+		d.succeed(joint)
+		d.succeed("hold --target JOINT --target-sender 2" + key)
+		d.succeed("hold --target JOINT --key members/2.key")
+		d.succeed("release --ref R --target JOINT --key members/2.key")
+		d.succeed(pay + "DRAFTED --draft held.draft" + waits + key)
+		d.succeed("cosign held.draft --submit --no-wait")
+		d.succeed("hold --target DRAFTED" + key)
 		for _, request := range []string{"hold --target KEPT", "hold --target HELD", "hold --target RELEASED", "release --ref R --target RELEASED"} {
 			d.succeed(request + key)
 		}
 	})
 	d.succeed(pay + "COVERED --amount 1" + key)
 
-	isHeldBack("submit held.csv", `"HELD" was on hold`)
-	isHeldBack(pay+"HELD"+waits, `"HELD" was on hold`)
+	isHeldBack(joint, `"JOINT" was on hold`)
+	isHeldBack("cosign held.draft --submit --no-wait", `"DRAFTED" was on hold`)
+	isHeldBack("submit held.csv"+key, `"HELD" was on hold`)
+	isHeldBack(pay+"HELD"+waits+key, `"HELD" was on hold`)
 	d.succeed(pay + "HELD --hold" + waits + key)
 	d.succeed(pay + "RELEASED" + waits + key)
 	d.succeed(pay + "KEPT" + waits + key)
 
-	isHeldBack("submit onward.csv", `put off "INCOME"`)
-	isHeldBack(pay+"TYPED --amount 10000001", `put off "INCOME"`)
+	isHeldBack("submit onward.csv"+key, `put off "INCOME"`)
+	isHeldBack(pay+"TYPED --amount 10000001"+key, `put off "INCOME"`)
 	startService(t, d.dir, key).expect("/v1/instructions", served, http.StatusServiceUnavailable, "INCOME")
 	d.fail("pay --ref UNFUNDED --from 2/1 --to 3/1 --currency USD --amount 90000000 --key members/2.key --timeout 3m", "refused: short of cash")
 	d.succeed("pay --ref COVER --from 4/1 --to 3/1 --currency USD --amount 100 --key members/4.key")

@@ -109,6 +109,8 @@ type tally struct {
 	Lines  []lineOutcome `json:"lines"`
 	// reused counts those of the refused whose ref other terms have used, and unvoided the VOID lines among the refused.
 	reused, unvoided int
+	// reopened counts those of the open and settled whose refusals a restart has undone.
+	reopened int
 	// sweeps counts those among Partly.
 	sweeps int
 }
@@ -217,6 +219,7 @@ func (t *tally) shortfall() error {
 	}{
 		{t.Refused - t.reused - t.unvoided, "did not settle"},
 		{t.unvoided, "may have stopped nothing: see what became of their refs before you instruct anew"},
+		{t.reopened, "are open or settled, though they had been refused before the restart"},
 		{t.Partly - t.sweeps, "settled only in part: instruct only the rest anew"},
 		{t.sweeps, "are sweeps that have ended, and " + sweptBefore},
 		{t.reused, "have a ref that other terms have used: see what became of those before you instruct anew"},

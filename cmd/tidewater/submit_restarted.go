@@ -84,6 +84,9 @@ func (d *delivery) voidIfUndone(ctx context.Context, c *client.Client, in *instr
 	if err != nil {
 		return undecided(in.Ref, fmt.Errorf("it was %q before the restart, and the void in its place has no answer, so run the same command again: %w", was.String(), err))
 	} else if r.Instruction.Kind != instruction.Void { // The kept chain has used the ref, and will say how.
+		if caution := reopened(was, r); caution != nil {
+			d.warn(caution)
+		}
 		return nil
 	}
 	return errors.Join(fmt.Errorf("refused: %v: %s", was, voidedInstead), saveJSON(d.receipt, r))
@@ -104,8 +107,20 @@ func (f *fileSubmission) repeatKept(ctx context.Context, c *client.Client, index
 	options.InOrder, options.Progress = false, func(int) {}
 	return bulk.Send(ctx, c, lines, options, func(answer bulk.Answer) error {
 		answer.Index = indexes[answer.Index]
-		return f.note(answer)
+		err := f.note(answer)
+		if caution := reopened(f.undone[answer.Index].was, answer.Receipt); caution != nil && answer.Err == nil {
+			f.tally.Lines[answer.Index].Error, f.tally.reopened = caution.Error(), f.tally.reopened+1
+		}
+		return err
 	})
+}
+
+// reopened is nil unless the kept chain has an instruction open or settled, though the desk was told that it had been refused.
+func reopened(was instruction.Outcome, now *receipt.Receipt) error {
+	if now == nil || now.Outcome.Refused() {
+		return nil
+	}
+	return fmt.Errorf("it was %q before the restart, which has undone that. If you have instructed it anew, both may be paid: cancel it again while it is open", was.String())
 }
 
 // voidUndoneRefusals replaces those lines, and returns each by its index.

@@ -17,6 +17,6 @@
 
 **Cost.** For a week after such a restart's draft, a program that debits reads the newest block once, and at first the restart's first blocks. In the pause each run or request also reads its refs and positions, and if one is short, its trades and payouts. One short line holds back its whole file. The file's own credits are not counted.
 
-**Open** for the gateway, for programs that sign for themselves, and for release 0.3's commands. They have only the manual's step. So has a line that another member's lost payment had funded, as in release 0.3, and one whose funds the pause has pushed past a cut-off.
+**Open** for the gateway, for programs that sign for themselves, and for release 0.3's commands. They have only the manual's step. So has a line that is funded by a trade which its own file matches or releases, as an independent model-run test showed: that trade is put off only once the file has gone. To count every alleged side would hold back files for half an hour whose counterparty has sent its side anew. So has a line that another member's lost payment had funded, as in release 0.3, and one whose funds the pause has pushed past a cut-off.
 
 **Tests.** `TestAfterARestartNothingIsSentWithoutItsHoldOrBeforeItsFunds`, on real processes. `TestAfterARestartWhatWasRefusedOrCancelledStaysSo` checks the advice. `TestAPaymentThatIsSentAgainAtOnceIsNotRefusedForWhatARestartHasPutOff` sends straight to the ledger, and is marked as open.

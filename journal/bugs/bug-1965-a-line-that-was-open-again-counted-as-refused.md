@@ -6,7 +6,7 @@
 
 **Cause.** A void is sent in such a line's place, and was judged as if the desk had written it.
 
-**Fix.** If the void finds the ref used, the line itself is sent, and is answered as any repeat is. The single commands did that already.
+**Fix.** If the void finds the ref used, the line itself is sent, and is answered as any repeat is. The single commands did that already. At first that left no warning, as an independent model-run test found, though the desk may have paid anew. So such a line now has a caution, and `submit` has status 1. The same test found that `restart lost` read no open trades for a void that only the notes had.
 
 **Cost.** One more round trip for those lines.
 

@@ -48,6 +48,13 @@ type note struct {
 	Request  string              `json:"request,omitzero"`
 	Height   uint64              `json:"height"`
 	Restarts int                 `json:"restarts"`
+	// IsOthers marks a request by the side that has not sent the ref.
+	IsOthers bool `json:"other_side,omitzero"`
+}
+
+type side struct {
+	ref      string
+	isOthers bool
 }
 
 const requestVoid, requestHold, requestRelease = "void", "hold", "release"
@@ -60,8 +67,9 @@ func (n note) isBefore(other note) bool {
 // undoneNotes are those of one sender's that a restart may have given up, by ref.
 type undoneNotes struct {
 	refused map[string]instruction.Outcome
-	// voided has the last void of each ref, and held its last hold or release, unless that stands.
-	voided, held map[string]note
+	// voided has the last void of each ref, and held each side's last hold or release, unless that stands.
+	voided map[string]note
+	held   map[side]note
 }
 
 // RefusalsIn touches no file. The verifier is that of the desk's client.
@@ -82,18 +90,18 @@ func IsRefusal(r *receipt.Receipt) bool {
 // A Batch is notes that have yet to be saved, by sender.
 type Batch map[uint64][]byte
 
-// Note adds a receipt to a batch, if it is a refusal, has cancelled a trade, or has held or released one of its sender's own.
+// Note adds a receipt to a batch, if it is a refusal, has cancelled a trade, or has held or released one.
 func (r *Refusals) Note(batch Batch, of *receipt.Receipt) {
 	if in := &of.Instruction; IsRefusal(of) {
 		r.add(batch, in.Sender(), of, note{Ref: in.Ref, Outcome: of.Outcome})
 	} else if in.Kind == instruction.Cancel && of.Outcome == instruction.Settled && !in.ClosingLeg {
 		sender, ref := in.TargetName()
 		r.add(batch, sender, of, note{Ref: ref, Outcome: instruction.Cancelled})
-	} else if sender, ref := in.TargetName(); of.Outcome == instruction.Settled && sender == in.Sender() {
+	} else if sender, ref := in.TargetName(); of.Outcome == instruction.Settled {
 		if in.Kind == instruction.Hold {
-			r.add(batch, sender, of, note{Ref: ref, Request: requestHold})
+			r.add(batch, sender, of, note{Ref: ref, Request: requestHold, IsOthers: sender != in.Sender()})
 		} else if in.Kind == instruction.Release {
-			r.add(batch, sender, of, note{Ref: ref, Request: requestRelease})
+			r.add(batch, sender, of, note{Ref: ref, Request: requestRelease, IsOthers: sender != in.Sender()})
 		}
 	}
 }
@@ -186,7 +194,7 @@ func (r *Refusals) WasHeld(in *instruction.Instruction) (bool, error) {
 		return false, nil
 	}
 	undone, err := r.undoneOf(in.Sender())
-	return err == nil && undone.held[in.Ref].Request == requestHold, err
+	return err == nil && (undone.held[side{in.Ref, false}].Request == requestHold || undone.held[side{in.Ref, true}].Request == requestHold), err
 }
 
 // UndoneStandIns returns the refs whose last void by a stand-in a restart may have given up.
@@ -212,7 +220,7 @@ func (r *Refusals) read(sender uint64) (*undoneNotes, error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%w. Have that file's owner let you read it, as with chmod or setfacl. Don't delete it: it keeps what was refused before the restart from being paid twice", err)
 	}
-	undone, restarts := &undoneNotes{refused: map[string]instruction.Outcome{}, voided: map[string]note{}, held: map[string]note{}}, r.verifier.Restarts()
+	undone, restarts := &undoneNotes{refused: map[string]instruction.Outcome{}, voided: map[string]note{}, held: map[side]note{}}, r.verifier.Restarts()
 	stands := func(_ string, noted note) bool {
 		mayLose := func(restart receipt.Restart) bool { return restart.MayGoDeeper || noted.Height >= restart.Common }
 		return !slices.ContainsFunc(restarts[min(max(noted.Restarts, 0), len(restarts)):], mayLose)
@@ -225,11 +233,11 @@ func (r *Refusals) read(sender uint64) (*undoneNotes, error) {
 			undone.refused[noted.Ref] = noted.Outcome
 		case noted.Request == requestVoid && undone.voided[noted.Ref].isBefore(noted):
 			undone.voided[noted.Ref] = noted
-		case (noted.Request == requestHold || noted.Request == requestRelease) && undone.held[noted.Ref].isBefore(noted):
-			undone.held[noted.Ref] = noted
+		case (noted.Request == requestHold || noted.Request == requestRelease) && undone.held[side{noted.Ref, noted.IsOthers}].isBefore(noted):
+			undone.held[side{noted.Ref, noted.IsOthers}] = noted
 		}
 	}
 	maps.DeleteFunc(undone.voided, stands)
-	maps.DeleteFunc(undone.held, stands)
+	maps.DeleteFunc(undone.held, func(_ side, noted note) bool { return stands(noted.Ref, noted) })
 	return undone, nil
 }

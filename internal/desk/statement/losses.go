@@ -269,7 +269,7 @@ func (l *Losses) Find(ctx context.Context, c *client.Client, signer instruction.
 	found = Findings{Lost: []*Loss{}, Common: l.Common()}
 	found.Since = l.verifier.Genesis().Calendar().DateAt(int64(timeUpTo(ctx, c, found.Common)))
 	var open client.OpenTrades // It is read first, so that the history has any trade that it lacks.
-	if slices.ContainsFunc(l.all, func(loss *Loss) bool { return loss.IsStop }) {
+	if len(l.voids) > 0 || slices.ContainsFunc(l.all, func(loss *Loss) bool { return loss.IsStop }) {
 		if open, err = c.OpenTrades(ctx, signer, nil); err != nil {
 			return found, err
 		}
