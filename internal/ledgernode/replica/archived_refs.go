@@ -49,6 +49,8 @@ type archiveProgress struct {
 	skipped  atomic.Pointer[skip]
 	shelf    store.Shelf
 	isRemade bool
+	// takesAll means that it went back after a pass of repairs, and so leaves no repaired block for later.
+	takesAll bool
 	// working says that a job is running. Only the node's loop may use it.
 	working bool
 }
@@ -147,11 +149,15 @@ func (r *Replica) archiveSomeRefs() error {
 	var entries []refindex.Entry
 	height := progress.height.Load()
 	for end := min(height+blocksPerStep, view.final.Height); height < end && len(entries) < entriesPerStep; height++ {
+		before := r.store.ArchivedRefs().Len() + uint64(len(entries))
+		if r.leavesForLater(height+1, before) {
+			continue
+		}
 		refs, isCertain, err := r.refsAt(height + 1)
 		if err != nil && !isAbsent(err) {
 			return err
 		} else if err != nil || !isCertain {
-			if passes, err := r.passOver(height+1, r.store.ArchivedRefs().Len()+uint64(len(entries))); err != nil {
+			if passes, err := r.passOver(height+1, before); err != nil {
 				return err
 			} else if !passes {
 				progress.heldUpAt.Store(view.final.Height) // The block is being repaired.

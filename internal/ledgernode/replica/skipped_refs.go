@@ -21,6 +21,10 @@ type skip struct {
 	Height, Entries, Lost uint64
 }
 
+func (s skip) isFarBehind(entries uint64) bool {
+	return s.Height > 0 && entries >= s.Entries+entriesPerReturn
+}
+
 // losses are the blocks that are missing: how many, and the last one's height.
 type losses struct {
 	count, last uint64
@@ -30,6 +34,10 @@ type losses struct {
 
 // While blocks keep coming, the index goes back only if it would read at most so many for each that is new.
 const rereadsPerRepair = 4
+
+// Later refs are in no index until it has passed them again. So while blocks keep coming, it goes back over fewer than so
+// many entries, and takes no more repaired blocks once it has that many.
+const entriesPerReturn = entriesPerStep
 
 // IndexAround says which gaps the index may pass over. It never waits.
 func (r *Replica) IndexAround(gaps []store.Gap) { r.noteLosses(gaps, false) }
@@ -82,6 +90,19 @@ func (r *Replica) passOver(height, entries uint64) (bool, error) {
 	return true, progress.shelf.Write(skipName, func(to io.Writer) error { return binary.Write(to, binary.BigEndian, noted) })
 }
 
+// leavesForLater reports whether the index passes over a repaired block unread, so as to get to the later ones. So many
+// entries come before it.
+func (r *Replica) leavesForLater(height, entries uint64) bool {
+	progress := &r.archived
+	noted := *progress.skipped.Load()
+	if progress.takesAll || !noted.isFarBehind(entries) || height <= r.network.Origin.Height || !r.store.MayReplace(height) {
+		return false
+	}
+	noted.Lost = store.EndOfTime // It goes back after the pass, even if no other block comes.
+	progress.skipped.Store(&noted)
+	return true
+}
+
 // returnToSkipped takes the index back, if a block that it passed over may have come.
 func (r *Replica) returnToSkipped() {
 	progress := &r.archived
@@ -95,11 +116,13 @@ func (r *Replica) returnToSkipped() {
 		noted.Lost = lost.count
 		progress.skipped.Store(&noted)
 		return
+	case lost.areShrinking && noted.isFarBehind(r.store.ArchivedRefs().Len()):
+		return
 	case lost.areShrinking && noted.Height+lost.count+rereadsPerRepair*min(noted.Lost-lost.count, math.MaxUint32) < r.Final().Height:
 		return
 	default:
 		progress.height.Store(noted.Height - 1)
-		progress.last = Place{}
+		progress.last, progress.takesAll = Place{}, !lost.areShrinking
 		r.store.ArchivedRefs().Seek(noted.Entries)
 	}
 	progress.skipped.Store(new(skip))
@@ -114,6 +137,6 @@ func (r *Replica) settleIndex() error {
 	} else if err := index.Sync(); err != nil {
 		return err
 	}
-	progress.isRemade = false
+	progress.isRemade, progress.takesAll = false, false
 	return progress.shelf.Remove(skipName)
 }
