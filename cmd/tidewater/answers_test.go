@@ -10,6 +10,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/cli/clitest"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api/apitest"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 const bonds = " --isin " + apitest.Bond + " --quantity "
@@ -96,4 +97,19 @@ func TestAVoidLineThatWorksCountsAsSettled(t *testing.T) {
 	_, expect := openDesk(t)
 	clitest.WriteText(t, ".", "void.csv", "ref,kind\nV,VOID\n")
 	expect("submit void.csv --key 1.key", "1 settled", "")
+}
+
+func TestTradesListsNoPriorityThatHasBeenChanged(t *testing.T) {
+	if openbug.Fails(t, 1982, "still lists") {
+		return
+	}
+	_, expect := openDesk(t)
+	expect("deliver --key 1.key --ref T-1 --from 1/0 --to 2/0"+bonds+"5 --free --no-wait --priority top --partial", "", "")
+	expect("modify --key 1.key --ref M-1 --target T-1 --priority normal --partial=false", "priority normal", "")
+	listed := expect("trades --key 1.key --json", "T-1", "")
+	for _, old := range []string{`"priority": "top"`, `"partial": "true"`} {
+		if strings.Contains(listed, old) {
+			t.Errorf("it still lists %s", old)
+		}
+	}
 }

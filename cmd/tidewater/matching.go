@@ -107,7 +107,8 @@ func newModifyCommand() *cobra.Command {
 		Use:   "modify --key FILE --ref REF --target REF [--priority RANK] [--partial=true|false]",
 		Short: "Change your side's priority, or whether it allows parts",
 		Long: `Change your side of an open trade, which keeps its match. The trade has the higher of its two sides'
-priorities, and settles in parts only if both allow that.`,
+priorities, and settles in parts only if both allow that. The commands trades and status go on showing
+both fields as they were signed.`,
 		Example: "  tidewater modify --key desk.key --ref M-7 --target T-7 --priority top --partial",
 	})
 	command.Flags().Func("priority", "its new `RANK`: normal, high or top", func(text string) error {

@@ -32,7 +32,8 @@ func newTradesCommand() *cobra.Command {
 		Use:   "trades --key FILE",
 		Short: "List your open trades, each with what it waits for",
 		Long: `List the trades that you are a party to and that have had no ending, oldest first. Among them
-are others' instructions that wait for you to match them.
+are others' instructions that wait for you to match them. With --json, priority and partial are
+as the instruction was signed, even after a modify.
 
 The list has no proof: it is the word of your own node, or of nodes with a third of stake.
 Check the terms against your own record before you match them.`,

@@ -517,3 +517,25 @@ func TestOpenLinksCostATurnNothingUnlessItsTradesLeadToThem(t *testing.T) {
 		t.Errorf("a turn allocates %v times beside 2 links, and %v beside 2,000", few, many)
 	}
 }
+
+func TestAChainOfAFTEInstructionsDoesNotTakeABlockEach(t *testing.T) {
+	if openbug.Fails(t, 1981, "of the chain are on the ledger") {
+		return
+	}
+	const length = 12
+	o := inMemory(t)
+	o.send("m00", o.sale("C0"))
+	for i := 1; i < length; i++ {
+		o.send(fmt.Sprintf("m%02d", i), o.sale(fmt.Sprint("C", i), linked("AFTE", fmt.Sprint("C", i-1))...))
+	}
+	o.run(length / 2)
+	arrived := 0
+	for arrived < length && o.outcomeOf(fmt.Sprint("C", arrived)) != 0 {
+		arrived++
+	}
+	o.settle()
+	o.expectOnLedger(fmt.Sprint("C", length-1), instruction.Unmatched)
+	if arrived < length {
+		t.Errorf("after %d blocks, %d of the chain are on the ledger", length/2, arrived)
+	}
+}
