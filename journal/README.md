@@ -1264,6 +1264,9 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1969](bugs/bug-1969-a-late-agent-dates-a-payment-on-a-closed-day.md) | a late agent dates its payment on a closed day | **open** |
 | [1970](bugs/bug-1970-bucket-check-fails-for-a-volume-that-was-given-up.md) | after a restart, `bucket check` fails for a volume whose end was given up | **open** |
 | [1971](bugs/bug-1971-a-later-validators-standby-has-no-address.md) | the standby of a validator that joined later has no address | **open** |
+| [1980](bugs/bug-1980-later-refs-lost-their-place-in-a-repair.md) | later refs lost their place during a repair | mended |
+| [1981](bugs/bug-1981-a-chain-of-afte-takes-a-block-each.md) | a gateway sends a chain of `AFTE` instructions one a block | **open** |
+| [1982](bugs/bug-1982-trades-lists-the-priority-as-signed.md) | after `modify`, `trades` lists the old priority and `partial` | **open** |
 
 | What no design can mend | |
 |---|---|

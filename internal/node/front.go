@@ -91,9 +91,9 @@ func (f *front) prepare() error {
 	return lock.Close()
 }
 
-// readFounders reads the addresses of the validators in the genesis, and their standbys' by those of their APIs. It returns nil if no file
+// readFounders reads the addresses of the validators in the genesis, and of their standbys. It returns nil if no file
 // of addresses is set, and the validator then asks its peers for them.
-func (f *front) readFounders() (founders []epoch.Addresses, standbys map[string]string, err error) {
+func (f *front) readFounders() (founders []epoch.Addresses, standbys map[stake.Index]string, err error) {
 	path := f.Home.Paths.Addresses
 	if path == "" {
 		return nil, nil, nil
@@ -102,11 +102,9 @@ func (f *front) readFounders() (founders []epoch.Addresses, standbys map[string]
 	if validators := f.network.Genesis.Founders(); err == nil && len(addresses) != validators {
 		return nil, nil, fmt.Errorf("%s: %d addresses for %d validators", path, len(addresses), validators)
 	}
-	standbys = map[string]string{}
-	for _, address := range addresses {
-		if address.Standby != address.API && address.API != "" {
-			standbys[address.API] = address.Standby
-		}
+	standbys = map[stake.Index]string{}
+	for index, address := range addresses {
+		standbys[stake.Index(index)] = address.Standby
 		founders = append(founders, epoch.Addresses{Peer: address.Peer, API: address.API, Region: address.Region, Ledger: address.Ledger})
 	}
 	return founders, standbys, err

@@ -143,6 +143,9 @@ func Describe(restart *epoch.Handover, from, next *epoch.Epoch) (lines []string)
 	if from.TrustIn(terms).OperatorsAlone && rule.ALossHoldsBackDueTimes.HoldsIn(last.Version) && !rule.ALossHoldsBackDueTimes.HoldsIn(from.Version) {
 		say("In that version nothing is put off: trades settle as soon as they are due, though their holds may be lost. Tell the members so.")
 	}
+	if base.Next.Epoch() < from.Restarted {
+		say("Its base is older than the last restart. If the operators have changed since, see that enough of them were not suspended then, and still have their keys of that time. Otherwise nobody can govern afterwards.")
+	}
 	if !haveSameOperators(from, last) {
 		say("The members %v will be the operators again, with their keys of epoch %d.", next.OperatorMembers(), from.Number)
 	}

@@ -57,11 +57,11 @@ type passage struct {
 // A copyKey is the same for the copies of an instruction that have the same terms and signers.
 type copyKey [16]byte
 
-func newForwarder(history *epoch.History, confirmed []genesis.Hash, known *roster.Roster, standbys map[string]string) (*forwarder, error) {
+func newForwarder(history *epoch.History, confirmed []genesis.Hash, known *roster.Roster, standbys map[stake.Index]string) (*forwarder, error) {
 	options := client.Options{Genesis: history.First().Genesis, ConfirmedRestarts: confirmed}
 	for index, validator := range known.Latest.Validators {
 		if api := known.Addresses(stake.Index(index))[0].API; client.CheckValidatorAddress(api) == nil {
-			options.Nodes = append(options.Nodes, client.Node{Address: api, Standby: standbys[api], Name: validator.Name})
+			options.Nodes = append(options.Nodes, client.Node{Address: api, Standby: standbys[stake.Index(index)], Name: validator.Name})
 		}
 	}
 	c, err := client.New(options)

@@ -39,6 +39,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
 // Config is an observer's identity and surroundings.
@@ -54,8 +55,8 @@ type Config struct {
 	Permit func() (access.Permit, error)
 	// Founders are the addresses of the validators in the genesis.
 	Founders []epoch.Addresses
-	// Standbys has the address of a relay's standby, by that of its API.
-	Standbys map[string]string
+	// Standbys has the addresses of the founders' standbys.
+	Standbys map[stake.Index]string
 	// DeskHandovers is the path of the owner's handovers.json, beside which it confirms restarts. It need not exist.
 	DeskHandovers string
 }

@@ -27,6 +27,8 @@ type relay struct {
 	number stake.Index
 	api    string
 	stake  uint64
+	// isStandby marks the address of its second ledger node.
+	isStandby bool
 
 	inUse     bool
 	restUntil time.Time
@@ -51,13 +53,13 @@ type relays struct {
 	known *roster.Roster
 	all   []*relay
 	// standbys is as in Config.
-	standbys map[string]string
+	standbys map[stake.Index]string
 	// left is the relay that was last left only for a change. fallsBack is set if another has been silent since.
 	left      *relay
 	fallsBack bool
 }
 
-func newRelays(known *roster.Roster, standbys map[string]string) *relays {
+func newRelays(known *roster.Roster, standbys map[stake.Index]string) *relays {
 	r := &relays{known: known, standbys: standbys}
 	r.list()
 	return r
@@ -81,8 +83,10 @@ func (r *relays) list() {
 	r.all = nil
 	for _, number := range r.known.Relays {
 		first := r.known.Addresses(number)[0].API
-		for _, each := range []*relay{{number: number, api: first, stake: max(table.Of(number), 1)}, {number: number, api: r.standbys[first], stake: 1}} {
-			if at := slices.IndexFunc(before, func(old *relay) bool { return old.number == number && old.api == each.api }); at >= 0 {
+		for _, each := range []*relay{{number: number, api: first, stake: max(table.Of(number), 1)}, {number: number, api: r.standbys[number], stake: 1, isStandby: true}} {
+			if at := slices.IndexFunc(before, func(old *relay) bool {
+				return old.number == number && old.api == each.api && old.isStandby == each.isStandby
+			}); at >= 0 {
 				before[at].stake, each = each.stake, before[at]
 			}
 			if client.CheckValidatorAddress(each.api) == nil {
@@ -127,13 +131,18 @@ func (r *relays) any() *relay {
 
 // take picks a relay that no other stream uses, or returns nil. It draws by stake, since the faulty validators are
 // bounded in stake and not in number. But a relay that has failed gets no second chance until all the others have had a
-// first. So even a small relay is soon found if it alone has the next block, as an archive may.
+// first. So even a small relay is soon found if it alone has the next block, as an archive may. Standbys get one stream at most,
+// since they may all be dark. So do a relay's two addresses together, which may lead to one ledger node.
 func (r *relays) take() (taken *relay, failedBefore bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	now, least := time.Now(), 0.0
+	used := slices.DeleteFunc(slices.Clone(r.all), func(each *relay) bool { return !each.inUse })
+	isBarred := func(each *relay) bool {
+		return slices.ContainsFunc(used, func(other *relay) bool { return other.number == each.number || other.isStandby && each.isStandby })
+	}
 	for _, each := range r.all {
-		if each.inUse || now.Before(each.restUntil) {
+		if isBarred(each) || now.Before(each.restUntil) {
 			continue
 		}
 		draw := rand.ExpFloat64() / float64(each.stake)
@@ -141,7 +150,7 @@ func (r *relays) take() (taken *relay, failedBefore bool) {
 			taken, least = each, draw
 		}
 	}
-	if r.fallsBack && !r.left.inUse && r.left.failedAt.IsZero() && !now.Before(r.left.restUntil) && slices.Contains(r.all, r.left) {
+	if r.fallsBack && !isBarred(r.left) && r.left.failedAt.IsZero() && !now.Before(r.left.restUntil) && slices.Contains(r.all, r.left) {
 		taken = r.left
 	}
 	if taken == nil {
@@ -228,7 +237,7 @@ func (o *Observer) followRelays(ctx context.Context) error {
 			failure = o.apply(ctx, block)
 			return failure
 		})
-		if failure == nil && s.next == before+1 && (failedBefore || errors.Is(ended, errOtherKey)) {
+		if failure == nil && s.next == before+1 && (failedBefore && !source.isStandby || errors.Is(ended, errOtherKey)) {
 			failure = o.lookForRelays(ctx, source)
 		}
 		if failure = cmp.Or(failure, o.heedFork(ctx, source, ended)); failure != nil {

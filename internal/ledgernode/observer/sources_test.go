@@ -3,11 +3,13 @@ package observer
 import (
 	"log/slog"
 	"testing"
+	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/p2p/roster"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain/chaintest"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
 func TestAChangeOfRelaysCostsOneSilenceAtMost(t *testing.T) {
@@ -36,12 +38,28 @@ func TestAChangeOfRelaysCostsOneSilenceAtMost(t *testing.T) {
 func TestAStandbyIsTriedOnceTheFirstMachinesHaveFailed(t *testing.T) {
 	n := chaintest.New(t, []uint64{1 << 40, 1 << 40}, ledgertest.Found)
 	founders := []epoch.Addresses{{API: "https://a.example:7401"}, {API: "https://b.example:7401"}}
-	r := newRelays(roster.New(n.History, founders), map[string]string{founders[1].API: "https://standby.example:7401"})
+	r := newRelays(roster.New(n.History, founders), map[stake.Index]string{1: "https://standby.example:7401"})
 	for try := range 3 {
 		taken, failedBefore := r.take()
 		if isStandby := taken.api == "https://standby.example:7401" && taken.number == 1; failedBefore || isStandby != (try == 2) {
 			t.Fatalf("try %d is of %s", try, taken.api)
 		}
 		r.release(taken, false, false)
+	}
+}
+
+func TestDarkStandbysHoldOneStreamAtMost(t *testing.T) {
+	r := &relays{all: []*relay{{stake: 1 << 40, failedAt: time.Now()}, {number: 1, stake: 1, isStandby: true}, {number: 2, stake: 1, isStandby: true}}}
+	first, _ := r.take()
+	if second, _ := r.take(); !first.isStandby || second.isStandby {
+		t.Errorf("it takes %+v and %+v", first, second)
+	}
+}
+
+func TestARelayIsNotFollowedAtBothOfItsAddresses(t *testing.T) {
+	r := &relays{all: []*relay{{stake: 1 << 40}, {stake: 1, isStandby: true}}}
+	r.take()
+	if second, _ := r.take(); second != nil {
+		t.Errorf("it also takes %+v", second)
 	}
 }
