@@ -231,3 +231,19 @@ func TestAnAccountsOpeningThatHasGoneAheadStillComesBeforeAPaymentToIt(t *testin
 		t.Errorf("they have left as %s", sent())
 	}
 }
+
+func TestAHoldThatGoesAheadIsNotDatedAfterTheReleaseBehindIt(t *testing.T) {
+	if openbug.Fails(t, 1983, "ms after the release") {
+		return
+	}
+	c, sent := rationedClient(t)
+	givenAt, clock := c.now(), c.simulation.Now
+	for _, in := range []instruction.Instruction{{Kind: instruction.Hold, By: 1, Ref: "H", Target: "T"}, {Kind: instruction.Release, By: 1, Ref: "R", Target: "T"}} {
+		must.Succeed(t, c.Submit(t.Context(), &in, func(*receipt.Ending, error) {}, SignWith(payer)))
+	}
+	c.simulation.Now = func() time.Time { return clock().Add(200 * time.Millisecond) }
+	sent(instruction.Instruction{Kind: instruction.Hold, By: 1, Ref: "G", Target: "U"})
+	if hold := c.queue[1].items[0].instruction(); hold.Ref != "H" || hold.SignedAt() > givenAt.UnixMilli() {
+		t.Errorf("%s is dated %d ms after the release", hold.Ref, hold.SignedAt()-givenAt.UnixMilli())
+	}
+}

@@ -1267,6 +1267,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1980](bugs/bug-1980-later-refs-lost-their-place-in-a-repair.md) | later refs lost their place during a repair | mended |
 | [1981](bugs/bug-1981-a-chain-of-afte-takes-a-block-each.md) | a gateway sends a chain of `AFTE` instructions one a block | **open** |
 | [1982](bugs/bug-1982-trades-lists-the-priority-as-signed.md) | after `modify`, `trades` lists the old priority and `partial` | **open** |
+| [1983](bugs/bug-1983-a-hold-that-goes-ahead-cancels-the-release-behind-it.md) | in a busy night, a desk's hold can cancel the release that it gave right behind it | **open** |
 
 | What no design can mend | |
 |---|---|
