@@ -67,7 +67,7 @@ var historyMutants = []mutant{
 	{"history: a slower rotation replaces the other's key", "internal/ledgernode/bucket/rotation.go",
 		`each.Secrets > inForce.Secrets`, `each.Secrets > inForce.Secrets+1`, []string{"internal/ledgernode/bucket"}},
 	{"history: the index waits for a slow repair", "internal/ledgernode/catchup/repair.go",
-		`last > r.skippedTo || `, ``, []string{"internal/ledgernode/catchup"}},
+		`last > r.skippedTo || `, `!afterPass && last > r.Network.Origin.Height { return } else if `, []string{"internal/ledgernode/catchup"}},
 	{"history: the index waits for a lost block", "internal/ledgernode/catchup/repair.go",
 		`r.Replica.IndexAround(gaps)`, ``, []string{"internal/ledgernode/catchup"}},
 	{"history: retired archives are not asked for files", "internal/ledgernode/catchup/repair.go",
