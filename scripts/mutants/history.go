@@ -115,7 +115,7 @@ var historyMutants = []mutant{
 	{"history: a standby is ready without the history", "internal/validator/engine/twins.go",
 		` && !t.standby.repairing`, ``, []string{"internal/validator/engine"}},
 	{"history: a standby stores each block twice", "internal/ledgernode/catchup/answers.go",
-		`request.fromStandby && s.Archive`, `false`, []string{"internal/node"}},
+		`request.fromStandby && s.Archive`, `false`, []string{catchup}},
 	{"history: a standby skips its look for gaps", "internal/ledgernode/catchup/repair.go",
 		`r.session != nil && r.StandsBy`, `false`, []string{"internal/ledgernode/catchup"}},
 	{"history: an observer tries every silent relay", "internal/ledgernode/observer/sources.go",
