@@ -227,7 +227,7 @@ var mutants = []mutant{
 	{"block time runs backwards", consensus + "/dating.go",
 		` || offer.Time < d.forest.TipBlock().Time`, ``, []string{overlay, sim}},
 	{"a block from the future is ratified", consensus + "/dating.go",
-		`d.runsAhead(offer.Block) || `, ``, []string{overlay, sim}},
+		`d.runsAhead(offer.Block) || `, ``, []string{consensus}},
 	{"a proposer moves on a time that is already ahead of its clock", consensus + "/dating.go",
 		`min(int64(d.nextOnGrid()), latest)`, `int64(d.nextOnGrid())`, []string{sim}},
 	{"a node follows every jump of its clock", clocks + "/steady.go",
