@@ -208,7 +208,7 @@ func (c *Client) askWithoutKey(it *item, step *receipt.Receipt) (*receipt.Receip
 func (n *Connection) statusOfCopy(ctx context.Context, it *item, in *instruction.Instruction) (nodeStatus, error) {
 	out := outgoing{SettleRequest: &v1.SettleRequest{Instructions: [][]byte{it.envelope.encoded}}, network: n.client.network, envelopes: []*envelope{it.envelope}}
 	out.relay, _ = n.validator()
-	response, err := n.service().Submit(context.WithValue(ctx, nodeJudgesKey{}, access.Moment(it.submittedAt)), &v1.SubmitRequest{Instructions: out.dispatch().Instructions})
+	response, err := n.service().Submit(context.WithValue(n.client.withRestart(ctx), nodeJudgesKey{}, access.Moment(it.submittedAt)), &v1.SubmitRequest{Instructions: out.dispatch().Instructions})
 	if err != nil {
 		return nodeStatus{}, err
 	}

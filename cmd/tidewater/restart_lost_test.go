@@ -266,6 +266,10 @@ func TestAfterARestartNothingIsSentWithoutItsHoldOrBeforeItsFunds(t *testing.T) 
 		}
 	})
 	d.succeed(pay + "COVERED --amount 1" + key)
+	d.succeed(pay + "KEYLESS --draft keyless.draft" + waits + key)
+	for range 2 { // Bug 1984.
+		d.succeed("cosign keyless.draft --submit --no-wait --timeout 3m")
+	}
 
 	isHeldBack(joint, `"JOINT" was on hold`)
 	isHeldBack("cosign held.draft --submit --no-wait", `"DRAFTED" was on hold`)

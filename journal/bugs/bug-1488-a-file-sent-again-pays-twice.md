@@ -20,7 +20,7 @@ Bugs 1581 to 1585 were in the first renewal, and 1837 and 1838 in the notes.
 
 A held trade that the kept chain lacks still settled before its hold arrived, if it was due and its file was sent as it was. So the notes have holds and releases too. If a ref was last held in a block that may be lost, and the kept chain has not used it, the commands and `serve` send nothing until that line has `hold`. A void would use up the ref of a trade that is still wanted. To add `hold` unasked would sign terms that the desk never wrote, and can't be done to a cosigned draft. An independent model-run test found two gaps, which are closed: a hold by the side that had not sent the trade was not noted, and a draft that was sent without its sender's key was let through.
 
-**Open** for a held trade that the gateway or a desk's own program sends again, or that was held through those, since neither has notes. It gets only the caution of `restart lost`. The ledger could stop it only by remembering holds of refs that it has never seen. `TestAHeldTradeThatTheKeptChainLacksStaysHeldWhenAllIsSentAgain` sends straight to the ledger, and is marked as open. The part that had settled of a cancelled trade is likewise left to the desk, and so is an ending that no command has shown it.
+**Open** for a held trade that the gateway or a desk's own program sends again, or that was held through those, since neither has notes. A further test showed the same of a matched trade that its buyer had held by the seller's ref: the note has that ref, and the line has the buyer's. And a draft whose hold was lost can't be repeated without its sender's key, even if the kept chain has it, until it is held again. Such a trade gets only the caution of `restart lost`. The ledger could stop it only by remembering holds of refs that it has never seen. `TestAHeldTradeThatTheKeptChainLacksStaysHeldWhenAllIsSentAgain` sends straight to the ledger, and is marked as open. The part that had settled of a cancelled trade is likewise left to the desk, and so is an ending that no command has shown it.
 
 **Cost.** On a network that has been restarted, `submit` reads its `--receipts` once before it sends, and each program its notes. A run or a request with a refusal, a hold or a release syncs one file. A desk that can't write there is warned.
 

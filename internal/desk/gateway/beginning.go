@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -64,6 +65,13 @@ func (g *Gateway) begin(ctx context.Context) (trouble, err error) {
 	collectSoonerFor(open.Len)
 	if trouble := g.readAllUnits(ctx); trouble != nil {
 		return trouble, nil
+	}
+	if isNew && open.Height > g.final.Height { // Its first statement must not claim the blocks in between, which it never reads.
+		blocks, trouble := g.Network.Blocks(ctx, open.Height)
+		if len(blocks) == 0 {
+			return fmt.Errorf("reading block %d: %w", open.Height, cmp.Or(trouble, client.ErrStale)), nil
+		}
+		dated = int64(blocks[0].Time) + 1
 	}
 	listed := &receipt.Block{Height: open.Height, Time: g.final.Time}
 	if err := open.Each(func(trade *client.OpenTrade) error {

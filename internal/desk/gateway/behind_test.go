@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -259,5 +260,33 @@ func TestAMessageIsAnsweredThoughItsQuestionsNeverAreInOneTurn(t *testing.T) {
 				t.Errorf("it has %d of %d replies", len(o.received), want)
 			}
 		})
+	}
+}
+
+// A slowListing is a network on which something happens while the open trades are asked for.
+type slowListing struct {
+	*network
+	meanwhile func()
+}
+
+func (n slowListing) ReadOpenTrades(ctx context.Context, signer instruction.Signer, filter client.TradeFilter, each func(client.OpenTrades) error) error {
+	n.meanwhile()
+	return n.network.ReadOpenTrades(ctx, signer, filter, each)
+}
+
+// Bug 1985.
+func TestANewGatewaysFirstPeriodBeginsAfterTheBlocksThatItSkips(t *testing.T) {
+	o := inMemory(t)
+	g := o.gateway
+	g.Progress, g.final = progress{}, o.blocks[len(o.blocks)-1].Block
+	g.Network = slowListing{o.network, func() {
+		o.now = o.now.Add(time.Second)
+		o.offer(o.gift("G", 1))
+		o.step()
+	}}
+	trouble, err := g.begin(t.Context())
+	must.Succeed(t, errors.Join(trouble, err))
+	if skipped := o.blocks[g.Progress.Cursor.Height-2].Block; g.Progress.PeriodStart <= int64(skipped.Time) {
+		t.Errorf("its period begins %d ms before a block that it never reads", int64(skipped.Time)-g.Progress.PeriodStart)
 	}
 }

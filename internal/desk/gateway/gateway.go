@@ -75,6 +75,7 @@ const (
 // Network is the part of client.Client that a gateway uses.
 type Network interface {
 	Final(context.Context) (*receipt.Block, error)
+	Blocks(ctx context.Context, from uint64) ([]*receipt.Block, error)
 	IsFresh(block *receipt.Block, asked time.Time) bool
 	Feed(context.Context, instruction.Signer, client.FeedRequest, func(*receipt.FeedPage) error) error
 	CashAccount(ctx context.Context, signer instruction.Signer, account string) (string, error)

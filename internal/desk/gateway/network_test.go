@@ -131,6 +131,10 @@ func (n *network) newest(fits func(*instruction.Instruction) bool) (newest *rece
 	return newest
 }
 
+func (n *network) Blocks(_ context.Context, from uint64) ([]*receipt.Block, error) {
+	return []*receipt.Block{n.blocks[from-1].Block}, nil
+}
+
 func (n *network) Final(context.Context) (*receipt.Block, error) {
 	if n.down {
 		return nil, errDown

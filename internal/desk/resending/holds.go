@@ -24,7 +24,7 @@ func CheckHolds(ctx context.Context, c *client.Client, notes *receiptfile.Refusa
 		} else if _, canAsk := o.signerFor(o.Sender()); wasHeld && canAsk {
 			held = append(held, o)
 		} else if wasHeld {
-			faults = append(faults, fmt.Errorf("%q %w, for all that can be told without its sender's key", o.Ref, ErrWasHeld))
+			faults = append(faults, fmt.Errorf("%q %w, for all that can be told without its sender's key. If `trades` lists it, hold it again instead", o.Ref, ErrWasHeld))
 		}
 	}
 	held, err := newAmong(ctx, c, held)

@@ -132,14 +132,17 @@ func (r *relays) any() *relay {
 // take picks a relay that no other stream uses, or returns nil. It draws by stake, since the faulty validators are
 // bounded in stake and not in number. But a relay that has failed gets no second chance until all the others have had a
 // first. So even a small relay is soon found if it alone has the next block, as an archive may. Standbys get one stream at most,
-// since they may all be dark. So do a relay's two addresses together, which may lead to one ledger node.
+// since they may all be dark. So do a relay's two addresses together, which may lead to one ledger node,
+// unless the one in use has been failing.
 func (r *relays) take() (taken *relay, failedBefore bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	now, least := time.Now(), 0.0
 	used := slices.DeleteFunc(slices.Clone(r.all), func(each *relay) bool { return !each.inUse })
 	isBarred := func(each *relay) bool {
-		return slices.ContainsFunc(used, func(other *relay) bool { return other.number == each.number || other.isStandby && each.isStandby })
+		return slices.ContainsFunc(used, func(other *relay) bool {
+			return other == each || other.number == each.number && other.failedAt.IsZero() || other.isStandby && each.isStandby
+		})
 	}
 	for _, each := range r.all {
 		if isBarred(each) || now.Before(each.restUntil) {

@@ -63,3 +63,10 @@ func TestARelayIsNotFollowedAtBothOfItsAddresses(t *testing.T) {
 		t.Errorf("it also takes %+v", second)
 	}
 }
+
+func TestAFailingFirstMachineDoesNotKeepItsStandbyOut(t *testing.T) {
+	r := &relays{all: []*relay{{stake: 1 << 40, failedAt: time.Now(), inUse: true}, {stake: 1, isStandby: true}}}
+	if taken, _ := r.take(); taken == nil || !taken.isStandby {
+		t.Errorf("it takes %+v", taken)
+	}
+}

@@ -1,0 +1,11 @@
+# Bug 1985: a new gateway's first statement lacked movements of the period that it stated
+
+**Found by** the model-run record of the last check. Release 0.3 has it too.
+
+**How it showed.** The first `camt.053` lacked the entries of its first second, so its opening balance was not that of the time which it gave.
+
+**Cause.** A gateway without a state reads on from the height of its listing of open trades. But it dated its period by a block that it had read before that listing.
+
+**Fix.** If the listing is of a later block, the period begins just after that one's time. The manual now says when a new gateway begins to report.
+
+**Test.** `TestANewGatewaysFirstPeriodBeginsAfterTheBlocksThatItSkips`
