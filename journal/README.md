@@ -11,6 +11,9 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 |---|---|
 | [testing-release-0.4](testing-release-0.4.md) | What each test found, by rank, and how much of that a fix had caused |
 | [release-0.4-at-full-size](release-0.4-at-full-size.md) | The last check of the hardest days, and what the fixes cost |
+| [release-0.4-faults](release-0.4-faults.md) | The last check's fault trials, and the second checker's cases |
+| [release-0.4-cases](release-0.4-cases.md) | The cases of every earlier bug, played again |
+| [release-0.4-seeds](release-0.4-seeds.md) | New seeds, mutants and fuzzing |
 | [weaker-promises](weaker-promises.md) | Each promise that release 0.4 words more weakly than 0.3, and why |
 | [strictness-put-back](strictness-put-back.md) | What became of each test that release 0.3 had loosened |
 | [joint-signatures](joint-signatures.md) | A void that covers what was signed together with the sender, and an operation that is done once |
@@ -1268,6 +1271,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1981](bugs/bug-1981-a-chain-of-afte-takes-a-block-each.md) | a gateway sends a chain of `AFTE` instructions one a block | **open** |
 | [1982](bugs/bug-1982-trades-lists-the-priority-as-signed.md) | after `modify`, `trades` lists the old priority and `partial` | **open** |
 | [1983](bugs/bug-1983-a-hold-that-goes-ahead-cancels-the-release-behind-it.md) | in a busy night, a desk's hold can cancel the release that it gave right behind it | **open** |
+| [1984](bugs/bug-1984-a-keyless-repeat-named-no-restart.md) | after a restart, the repeat of an open trade without a key was undecided for good | mended |
+| [1985](bugs/bug-1985-a-first-statement-lacked-movements.md) | a new gateway's first statement lacked movements of the period that it stated | mended |
 
 | What no design can mend | |
 |---|---|

@@ -14,5 +14,5 @@ A model-run review of release 0.3 listed tests that had become looser. This is w
 | The marked tests of 46, 298, 299 and 286 got heavier loads, and nothing guarded the old ones | `TestTheSameTroublesMakeNoRowLateWithLighterRows` and `TestRandomRefsAreOnTimeWithLighterRowsThoughTheLedgerKeepsFew` do |
 | So did that of 244 | It has its old load again. We first wrote a guard for that load, and it failed: rows are late in three seeds of six, with release 0.3 too |
 | The simulator charges less for a height and a signature | Not changed, and not measured again |
-| Mutants of version 3 survived, and so did "the API is not told what is final" | See the last check of the mutants |
+| Mutants of version 3 survived, and so did "the API is not told what is final" | Those of version 3 are killed. The other [still survives](release-0.4-seeds.md) |
 | The fixes of 768's memory limit and of 1060 had no sure test | `TestTheCollectorKeepsToTheBudgetUnlessTheOperatorHasSetALimit`. Bug 1060 still has none |

@@ -11,3 +11,5 @@
 **What is left.** Machines still [fill up](../climbs.md#where-the-crowded-days-time-goes-now) when a large change, liars and old disks come together.
 
 **Tests.** `TestARelayIsBannedOnceItsOwnVotesAreProvenToConflict` passes. Bug 1063's `TestRowsAreOnTimeOnBusyCoresWhileAFifthLiesAndFloods` is expected to fail, and shows late rows among 20 relays. What is left takes hundreds of relays, so it has no test of its own: the scenario `crowded-day` shows it at full size.
+
+**Another cost.** If equivocators with 33% of stake are the only path between two halves of the rest, the chain now stalls until that cut heals, since they are kept out. Release 0.3 went on through them. [The last check](../release-0.4-faults.md) inferred that from its logs.
