@@ -108,3 +108,43 @@ Each fix then went to a new tester, mostly for 14 to 30 minutes.
 - `user revoke` of an operator's own key, and lines of a file, name no amendment that they drop.
 - In version 5, release 0.3's `build check` still calls its build approved.
 - Nobody played the rations beside released nodes, the console's fixes, or bugs 1260 and 1840.
+
+## The last round
+
+Three testers had just under an hour each, on `94f692b5`.
+
+| Part | A | B | C | Of those, caused by an earlier fix |
+|---|---|---|---|---|
+| The core, by a record | 3 | 0 | 2 | 3 |
+| Clients and connectors | 1, which the first found too | 0 | 5 | 2 |
+| The operators' tools | 2 | 2 | 1 | 2 |
+
+Each fix then went to a new tester, for 13 to 28 minutes. The last three rows are the last check's.
+
+| What they tried | A | B | C | Of those, caused by a fix |
+|---|---|---|---|---|
+| Holds, voids, claims and the forecast | 0 | 0 | 3 | 2 |
+| Restarts | 1 | 3 | 0 | 2 |
+| Standbys and observers, and second fixes of holds and claims | 0 | 3 | 1 | 3 |
+| Second fixes: restarts and observers, and an archive's index | 1 | 2 | 1 | 3 |
+| [The cases of all known bugs](release-0.4-cases.md) | 0 | 1 | 0 | 1 |
+| [Faults](release-0.4-faults.md), [seeds, mutants and fuzzing](release-0.4-seeds.md) | 0 | 0 | 0 | 0 |
+| The record again | 1 | 0 | 0 | 0 |
+
+**What that shows.** Again no tester made the ledger lose or reverse a transfer, and again fresh testers found wrong answers around it. So more must be expected. Four of the five of rank A that the first three found were in the gateway or after a restart. The 30 minutes' pause of bug 1496 has now caused bugs 1930, 1940 and 1941. Notes at the desk can't follow every name by which a trade is held, which is why bug 1488 is still open after three fixes.
+
+The dating of holds came right once its test landed envelopes in every order against a model of the ledger, and no longer judged the client's own parts. An observer's choice among standbys took three fixes, each of which moved the fault.
+
+**Size.** Go outside tests and generated code has about 217,000 lines, where release 0.3 had 200,000, which was the aim. A search for unreachable functions found none that could go.
+
+**Leads.**
+
+- With all first machines down, an observer goes by a survey of handovers that has reached nobody.
+- Across two gatherings in a stall, an earlier hold can outlast a later release. No order is promised there.
+- The agent delivers nothing until it has filed a whole pass of its inbox, which took 100 s for 18,000 answers.
+- The gateway confirms no `ISSUE` into an account, and only one side of a transfer between two of a member's accounts.
+- A buyer's forecast has no lock's principal. TypeScript throws `TypeError` for an account that is a number.
+- In a restart's pause, a repeated file of 1.5 million lines had its first answers after 85 s. One short line also holds back its file's holds.
+- `restart install` tells an observer to start, though that needs `restart confirm` too.
+- Two mutants of the choice between twins survive the engine's tests: a knock at a standby of release 0.3, and a stuck twin's debt.
+- With one of five relays down, `set-stake` takes 30 s, as in release 0.3.
