@@ -1273,6 +1273,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1983](bugs/bug-1983-a-hold-that-goes-ahead-cancels-the-release-behind-it.md) | in a busy night, a desk's hold can cancel the release that it gave right behind it | **open** |
 | [1984](bugs/bug-1984-a-keyless-repeat-named-no-restart.md) | after a restart, the repeat of an open trade without a key was undecided for good | mended |
 | [1985](bugs/bug-1985-a-first-statement-lacked-movements.md) | a new gateway's first statement lacked movements of the period that it stated | mended |
+| [1986](bugs/bug-1986-an-observer-follows-one-relay-twice-after-a-stall.md) | after a stall, an observer can follow one relay at both of its addresses | **open** |
 
 | What no design can mend | |
 |---|---|

@@ -48,7 +48,7 @@ An adapted copy changes only what the table says, and keeps the case's verdict.
 
 The case in which `verify` called a kept transfer given up failed to set up in one run of five. Its `status` came before any node had seen the restarted chain move, and ended as unconfirmed. The other four were right.
 
-The copies for bugs 519, 1495, 1508 and 1516 were written by others. We judged the first three as strict as their originals. We wrote the others, and nobody has checked them.
+The copies for bugs 519, 1495, 1508 and 1516 were written by others. We judged the first three as strict as their originals. We wrote the others, and a second model-run reader judged them as strict, by reading.
 
 ## Besides
 

@@ -127,15 +127,16 @@ Each fix then went to a new tester, for 13 to 28 minutes. The last three rows ar
 | Restarts | 1 | 3 | 0 | 2 |
 | Standbys and observers, and second fixes of holds and claims | 0 | 3 | 1 | 3 |
 | Second fixes: restarts and observers, and an archive's index | 1 | 2 | 1 | 3 |
+| Third fixes: observers, a keyless repeat and a first statement | 0 | 1 | 1 | 1 |
 | [The cases of all known bugs](release-0.4-cases.md) | 0 | 1 | 0 | 1 |
 | [Faults](release-0.4-faults.md), [seeds, mutants and fuzzing](release-0.4-seeds.md) | 0 | 0 | 0 | 0 |
 | The record again | 1 | 0 | 0 | 0 |
 
 **What that shows.** Again no tester made the ledger lose or reverse a transfer, and again fresh testers found wrong answers around it. So more must be expected. Four of the five of rank A that the first three found were in the gateway or after a restart. The 30 minutes' pause of bug 1496 has now caused bugs 1930, 1940 and 1941. Notes at the desk can't follow every name by which a trade is held, which is why bug 1488 is still open after three fixes.
 
-The dating of holds came right once its test landed envelopes in every order against a model of the ledger, and no longer judged the client's own parts. An observer's choice among standbys took three fixes, each of which moved the fault.
+The dating of holds came right once its test landed envelopes in every order against a model of the ledger, and no longer judged the client's own parts. An observer's choice among standbys took three fixes, each of which moved the fault, and bug 1986 is what is left.
 
-**Size.** Go outside tests and generated code has about 217,000 lines, where release 0.3 had 200,000, which was the aim. A search for unreachable functions found none that could go.
+**Size.** Go outside tests and generated code has about 218,000 lines, where release 0.3 had 200,000, which was the aim. A search for unreachable functions found none that could go.
 
 **Leads.**
 
@@ -146,5 +147,5 @@ The dating of holds came right once its test landed envelopes in every order aga
 - A buyer's forecast has no lock's principal. TypeScript throws `TypeError` for an account that is a number.
 - In a restart's pause, a repeated file of 1.5 million lines had its first answers after 85 s. One short line also holds back its file's holds.
 - `restart install` tells an observer to start, though that needs `restart confirm` too.
-- Two mutants of the choice between twins survive the engine's tests: a knock at a standby of release 0.3, and a stuck twin's debt.
+- Two mutants of the choice between twins survive the engine's tests: a knock at a standby of release 0.3, and a stuck twin's debt. So does one that never clears `fromStandby` in `catchup`.
 - With one of five relays down, `set-stake` takes 30 s, as in release 0.3.

@@ -6,6 +6,6 @@
 
 **Cause.** A gateway without a state reads on from the height of its listing of open trades. But it dated its period by a block that it had read before that listing.
 
-**Fix.** If the listing is of a later block, the period begins just after that one's time. The manual now says when a new gateway begins to report.
+**Fix.** The period begins just after the time of the listing's block. The first fix left it a millisecond early when no block had come between, as an independent model-run test found. The manual now says when a new gateway begins to report.
 
 **Test.** `TestANewGatewaysFirstPeriodBeginsAfterTheBlocksThatItSkips`

@@ -71,7 +71,7 @@ func (g *Gateway) begin(ctx context.Context) (trouble, err error) {
 		if len(blocks) == 0 {
 			return fmt.Errorf("reading block %d: %w", open.Height, cmp.Or(trouble, client.ErrStale)), nil
 		}
-		dated = int64(blocks[0].Time) + 1
+		dated = int64(blocks[0].Time)
 	}
 	listed := &receipt.Block{Height: open.Height, Time: g.final.Time}
 	if err := open.Each(func(trade *client.OpenTrade) error {
@@ -81,7 +81,7 @@ func (g *Gateway) begin(ctx context.Context) (trouble, err error) {
 		return nil, err
 	}
 	if g.desk.Unmatched = g.indexUnmatched(); isNew {
-		p.Cursor.Height, p.PeriodStart = open.Height+1, dated
+		p.Cursor.Height, p.PeriodStart = open.Height+1, dated+1
 	} else {
 		p.ReplayEnd = open.Height + 1
 	}

@@ -276,17 +276,21 @@ func (n slowListing) ReadOpenTrades(ctx context.Context, signer instruction.Sign
 
 // Bug 1985.
 func TestANewGatewaysFirstPeriodBeginsAfterTheBlocksThatItSkips(t *testing.T) {
-	o := inMemory(t)
-	g := o.gateway
-	g.Progress, g.final = progress{}, o.blocks[len(o.blocks)-1].Block
-	g.Network = slowListing{o.network, func() {
-		o.now = o.now.Add(time.Second)
-		o.offer(o.gift("G", 1))
-		o.step()
-	}}
-	trouble, err := g.begin(t.Context())
-	must.Succeed(t, errors.Join(trouble, err))
-	if skipped := o.blocks[g.Progress.Cursor.Height-2].Block; g.Progress.PeriodStart <= int64(skipped.Time) {
-		t.Errorf("its period begins %d ms before a block that it never reads", int64(skipped.Time)-g.Progress.PeriodStart)
+	for _, blocksMeanwhile := range []int{0, 1} {
+		o := inMemory(t)
+		g := o.gateway
+		g.Progress, g.final = progress{}, o.blocks[len(o.blocks)-1].Block
+		g.Network = slowListing{o.network, func() {
+			for range blocksMeanwhile {
+				o.now = o.now.Add(time.Second)
+				o.offer(o.gift("G", 1))
+				o.step()
+			}
+		}}
+		trouble, err := g.begin(t.Context())
+		must.Succeed(t, errors.Join(trouble, err))
+		if skipped := o.blocks[g.Progress.Cursor.Height-2].Block; g.Progress.PeriodStart <= int64(skipped.Time) {
+			t.Errorf("its period begins %d ms before a block that it never reads", int64(skipped.Time)-g.Progress.PeriodStart)
+		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain/chaintest"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 func TestAChangeOfRelaysCostsOneSilenceAtMost(t *testing.T) {
@@ -68,5 +69,16 @@ func TestAFailingFirstMachineDoesNotKeepItsStandbyOut(t *testing.T) {
 	r := &relays{all: []*relay{{stake: 1 << 40, failedAt: time.Now(), inUse: true}, {stake: 1, isStandby: true}}}
 	if taken, _ := r.take(); taken == nil || !taken.isStandby {
 		t.Errorf("it takes %+v", taken)
+	}
+}
+
+func TestARelayIsNotFollowedAtBothOfItsAddressesAfterAStall(t *testing.T) {
+	if openbug.Fails(t, 1986, "it also takes") {
+		return
+	}
+	r := &relays{all: []*relay{{stake: 1 << 40, failedAt: time.Now(), inUse: true}, {stake: 1, isStandby: true}}}
+	r.noteVerdict(r.all[0], accepted)
+	if second, _ := r.take(); second != nil {
+		t.Errorf("it also takes %+v", second)
 	}
 }
