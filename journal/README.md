@@ -14,6 +14,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [release-0.4-faults](release-0.4-faults.md) | The last check's fault trials, and the second checker's cases |
 | [release-0.4-cases](release-0.4-cases.md) | The cases of every earlier bug, played again |
 | [release-0.4-seeds](release-0.4-seeds.md) | New seeds, mutants and fuzzing |
+| [release-0.4-record](release-0.4-record.md) | Clients' requests under faults, judged against the promises, and the upgrades |
 | [weaker-promises](weaker-promises.md) | Each promise that release 0.4 words more weakly than 0.3, and why |
 | [strictness-put-back](strictness-put-back.md) | What became of each test that release 0.3 had loosened |
 | [joint-signatures](joint-signatures.md) | A void that covers what was signed together with the sender, and an operation that is done once |
