@@ -1275,6 +1275,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1984](bugs/bug-1984-a-keyless-repeat-named-no-restart.md) | after a restart, the repeat of an open trade without a key was undecided for good | mended |
 | [1985](bugs/bug-1985-a-first-statement-lacked-movements.md) | a new gateway's first statement lacked movements of the period that it stated | mended |
 | [1986](bugs/bug-1986-an-observer-follows-one-relay-twice-after-a-stall.md) | after a stall, an observer can follow one relay at both of its addresses | **open** |
+| [1987](bugs/bug-1987-a-slow-archive-among-liars-repairs-slowly.md) | a slow archive among liars repairs slowly, and gives no old receipt meanwhile | **open** |
 
 | What no design can mend | |
 |---|---|

@@ -1,16 +1,17 @@
 # Release 0.4: new seeds, mutants and fuzzing
 
-A model-run check, by one that had written none of the code, in idle time on a full machine. **It found no fault of the product.** It ran 17,100 of the 20,000 seeds that were asked for. Of 738 mutants, 737 are killed, five of them only after a change. All 67 fuzz targets passed.
+A model-run check, by one that had written none of the code, in idle time on a full machine. **One of 20,000 seeds failed, and not by a wrong answer:** [bug 1987](bugs/bug-1987-a-slow-archive-among-liars-repairs-slowly.md). The last 2,900 were run afterwards with the same script, by the author of some of the fixes. Of 738 mutants, 737 are killed, five of them only after a change. All 67 fuzz targets passed.
 
 ## Seeds
 
-**None of 310200000 to 310217099 failed.** They ran in groups of 25, which took the four mixes in turn, and verified 27 million receipts. Start the next check at 310217100.
+**Of 310200000 to 310219999, only 310218626 failed,** with `--short`. They ran in groups of 25, which took the four mixes in turn. Start the next check at 310220000.
 
 | Build | Plain | `--short` | `--changes --rivals --grey --forgetful --cosigner-refs` | Both |
 |---|---|---|---|---|
 | `94f692b5` | 3,150 | 3,125 | 3,125 | 3,125 |
 | `19158f4b` | 625 | 650 | 625 | 625 |
 | `9a1e7c1c` | 500 | 500 | 525 | 525 |
+| `ea53393c`, with the last fix | 725 | 725 | 725 | 725 |
 
 ## Mutants
 
@@ -38,4 +39,4 @@ About ten kills were a deadline that ran out on the real clock. Each of those te
 
 ## Not run
 
-The last 2,900 seeds, and a longer run of those two targets. Nothing ran on a commit after `9a1e7c1c`, and no mutant or fuzz target on that one.
+A longer run of those two targets. No mutant or fuzz target ran on a commit after `19158f4b`.

@@ -119,7 +119,7 @@ Three testers had just under an hour each, on `94f692b5`.
 | Clients and connectors | 1, which the first found too | 0 | 5 | 2 |
 | The operators' tools | 2 | 2 | 1 | 2 |
 
-Each fix then went to a new tester, for 13 to 28 minutes. The last three rows are the last check's.
+Each fix then went to a new tester, for 13 to 28 minutes, but for the very last, which moved a statement's start by a millisecond. The last four rows are the last check's.
 
 | What they tried | A | B | C | Of those, caused by a fix |
 |---|---|---|---|---|
@@ -129,7 +129,8 @@ Each fix then went to a new tester, for 13 to 28 minutes. The last three rows ar
 | Second fixes: restarts and observers, and an archive's index | 1 | 2 | 1 | 3 |
 | Third fixes: observers, a keyless repeat and a first statement | 0 | 1 | 1 | 1 |
 | [The cases of all known bugs](release-0.4-cases.md) | 0 | 1 | 0 | 1 |
-| [Faults](release-0.4-faults.md), [seeds, mutants and fuzzing](release-0.4-seeds.md) | 0 | 0 | 0 | 0 |
+| [Faults](release-0.4-faults.md), [seeds, mutants and fuzzing](release-0.4-seeds.md) | 0 | 0 | 1 | 0 |
+| [Full size](release-0.4-at-full-size.md) | 0 | 0 | 0 | 0 |
 | The record again | 1 | 0 | 0 | 0 |
 
 **What that shows.** Again no tester made the ledger lose or reverse a transfer, and again fresh testers found wrong answers around it. So more must be expected. Four of the five of rank A that the first three found were in the gateway or after a restart. The 30 minutes' pause of bug 1496 has now caused bugs 1930, 1940 and 1941. Notes at the desk can't follow every name by which a trade is held, which is why bug 1488 is still open after three fixes.

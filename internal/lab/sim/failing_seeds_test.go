@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/testkit"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 // A seed goes another way whenever the nodes send other messages, so it may no longer reach its bug.
@@ -52,4 +54,14 @@ func TestAValidatorThatHasMissedHundredsOfShortBlocksKeepsToItsBudget(t *testing
 	resume()
 	w.run(promisedWait)
 	must.Succeed(t, w.failure)
+}
+
+func TestASlowArchiveAmongLiarsAnswersARetryOnceItHasTheBlock(t *testing.T) {
+	testkit.Slow(t)
+	t.Parallel()
+	if openbug.Fails(t, 1987, "has no receipt") {
+		return
+	}
+	_, err := Options{Liars: true, Schedules: true, Short: true}.Run(310218626)
+	must.Succeed(t, err)
 }
