@@ -1,6 +1,6 @@
 # Release 0.4: the record of clients' requests, and the upgrades
 
-**No confirmed outcome was lost or wrong on the final code, and the upgrades from 0.2 and 0.3 hold.** A record of 434,000 instructions under 155 faults passed every check. It judged 110 of the 411 promises of release 0.3. Earlier runs found six bugs, which are mended.
+**No confirmed outcome was lost or wrong on the final code, and the upgrades from 0.2 and 0.3 hold.** On ea53393c, a record of 407,000 instructions under 150 faults passed every check, though the judge missed one of 25 falsifications. It judged 110 of the 411 promises of release 0.3. Earlier runs found six bugs, which are mended.
 
 All of it was model-run, on one machine, by testers who had written none of the product. The recorder and the judge share no code with it, and are not in this repository.
 
@@ -15,6 +15,7 @@ A run is six loads on new networks of version 5: a mixed one, a large one with n
 | de13a186, single loads | Nothing, but for the gateway that was delayed on purpose, and one trial that was set up wrongly | |
 | 11119fc1, a new seed | One cancellation of 65, in the large load | The judge, as below |
 | 11119fc1, another | Nothing | |
+| ea53393c, another | No check. The judge missed a confirmation that was falsified as written twice. | The judge, as below |
 
 **400 and 503 after a fork.** `serve` now sends nothing if a trade has lost its hold, or if a line is short while the restart has put off what would fund it ([bug 1930](bugs/bug-1930-a-payment-sent-again-before-its-funding.md)). The recorder gave up at the first, and repeated the second for under two of the 30 minutes. One load was played again with a desk that waited: all 23 requests that were held back that long were answered, the last after 1,829 s, and every check held. **That is a real cost: one short line holds back a whole request, even a new one, for up to 30 minutes.** The recorder now sets the hold, or funds the account, as `serve` tells it to. Each request must still be answered, any other 400 still fails, and two new checks ask whether `serve` had cause. They noticed four falsified refusals.
 
@@ -22,7 +23,9 @@ A run is six loads on new networks of version 5: a mixed one, a large one with n
 
 **The cancellation.** The trade was `awaiting its turn`, then `unmatched`, since the other side had been refused, and then its sender cancelled it. The judge took any step but `unmatched` for a match. It now passes over that first step. The same records then held, and failed again with that trade falsified as matched.
 
-The judge also no longer accepts `not voided` for a line that is sent again. No second tester has checked these changes. The cases of bugs 1855, 1965 and 1985 pass on 11119fc1, and so do `make demo` and `make demo-outside` in a fresh clone.
+**The missed falsification.** It fell on a member's trade with itself, for which the judge allows two confirmations. That gap is not mended. A separate count of that run's 43,385 confirmations found none twice with the same id and direction.
+
+The judge also no longer accepts `not voided` for a line that is sent again. No second tester has checked these changes. The cases of bugs 1855, 1965 and 1985 pass on 11119fc1, and so do `make demo` and `make demo-outside` in a fresh clone. The last three also pass on ea53393c.
 
 ## What was judged
 
@@ -40,12 +43,12 @@ The judge also no longer accepts `not voided` for a line that is sent again. No 
 None of the 43 about the console, builds, approved relays, or version 4 and speed was judged. Nor were:
 
 - Power cuts, full or damaged disks, wrong clocks, network delay, full scale, or nodes that lie, but for the forks.
-- The 10 s, but for one quiet desk's transfers (2.3 s at worst), and not in a stall, for 10 s after one, or after a fork. A validator's return may take 20 s, where the promise is 10 s.
+- The 10 s, but for one quiet desk's transfers (2.9 s at worst), and not in a stall, for 10 s after one, or after a fork. A validator's return may take 20 s, where the promise is 10 s.
 - Signatures and certificates, but by `tidewater verify` on a sample.
 
 ## Upgrades, old manuals and the archive
 
-**Upgrades, on 94f692b5 and again on 11119fc1.** Releases 0.2 (76608ced) and 0.3 (d6e4ef6e) each founded and filled a network with a standby, a bucket, an observer and a gateway, and 0.3 with an agent. Each went to version 5 under load. Positions, open trades and old statements stayed the same, repeats got their first receipts, and what was open finished. A real S3 store, large ledgers, several machines and the TypeScript client were not covered.
+**Upgrades, on 94f692b5, 11119fc1 and ea53393c.** Releases 0.2 (76608ced) and 0.3 (d6e4ef6e) each founded and filled a network with a standby, a bucket, an observer and a gateway, and 0.3 with an agent. Each went to version 5 under load. Positions, open trades and old statements stayed the same, repeats got their first receipts, and what was open finished. A real S3 store, large ledgers, several machines and the TypeScript client were not covered.
 
 The rest was done only on 94f692b5:
 
