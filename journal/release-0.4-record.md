@@ -25,7 +25,7 @@ A run is six loads on new networks of version 5: a mixed one, a large one with n
 
 **The missed falsification.** It fell on a member's trade with itself, for which the judge allows two confirmations. That gap is not mended. A separate count of that run's 43,385 confirmations found none twice with the same id and direction.
 
-The judge also no longer accepts `not voided` for a line that is sent again. No second tester has checked these changes. The cases of bugs 1855, 1965 and 1985 pass on 11119fc1, and so do `make demo` and `make demo-outside` in a fresh clone. The last three also pass on ea53393c.
+The judge also no longer accepts `not voided` for a line that is sent again. The author of some of the product's fixes, who had not made these changes, read them and found no check looser. The cases of bugs 1855, 1965 and 1985 pass on 11119fc1, and so do `make demo` and `make demo-outside` in a fresh clone. The last three also pass on ea53393c.
 
 ## What was judged
 
