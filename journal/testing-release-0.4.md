@@ -137,6 +137,8 @@ Each fix then went to a new tester, for 13 to 28 minutes, but for the very last,
 
 The dating of holds came right once its test landed envelopes in every order against a model of the ledger, and no longer judged the client's own parts. An observer's choice among standbys took three fixes, each of which moved the fault, and bug 1986 is what is left.
 
+**One test was replaced.** `TestAnObserverBelievesInNoBanThatTheChainDoesNotHave` failed once, and not in 96 more runs. It waited for the status to quote each of two relays, which are retried in step, though a status quotes only the last. That cause is inferred. It now counts their calls, and still fails if the observer believes them.
+
 **Size.** Go outside tests and generated code has about 218,000 lines, where release 0.3 had 200,000, which was the aim. A search for unreachable functions found none that could go.
 
 **Leads.**

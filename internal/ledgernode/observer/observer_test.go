@@ -398,19 +398,31 @@ func TestABannedObserverAnswersNoDesk(t *testing.T) {
 	w.await(w.start(ban{}, ban{}, ban{}), func(status ledgernode.Status) bool { return strings.Contains(status.Reason(), "answers no desk") })
 }
 
-// A relay that just serves no observers gives the same code.
+type countedBan struct{ calls atomic.Int64 }
+
+func (b *countedBan) Follow(ctx context.Context, request *v1.FollowRequest, stream *connect.ServerStream[v1.FollowResponse]) error {
+	b.calls.Add(1)
+	return ban{}.Follow(ctx, request, stream)
+}
+
+// A relay that just serves no observers gives the same code. The status quotes only the last to decline, which may be the
+// same one at every look. So the test counts calls, and goes on until each has declined twice more in the stall.
 func TestAnObserverBelievesInNoBanThatTheChainDoesNotHave(t *testing.T) {
 	testkit.Slow(t)
 	w := newWorld(t, 3, func(file *genesis.File) { file.Parameters.Observers = true })
-	o := w.start(ban{}, ban{}, sending(append(w.makeChain(forgery{}), &v1.FollowResponse{FinalHeight: length})...))
-	declined := map[string]bool{}
+	var first, second countedBan
+	o, hasStalled := w.start(&first, &second, sending(append(w.makeChain(forgery{}), &v1.FollowResponse{FinalHeight: length})...)), false
 	w.await(o, func(status ledgernode.Status) bool {
 		if strings.Contains(status.Reason(), "answers no desk") {
 			t.Fatal(status.Reason())
-		} else if status.Condition == condition.Stalled && strings.Contains(status.Reason(), "allow no observers") {
-			declined[status.Reason()] = true
 		}
-		return len(declined) == 2
+		isDeclined := status.Condition == condition.Stalled && strings.Contains(status.Reason(), "allow no observers")
+		if isDeclined && !hasStalled {
+			hasStalled = true
+			first.calls.Store(0)
+			second.calls.Store(0)
+		}
+		return isDeclined && first.calls.Load() > 2 && second.calls.Load() > 2
 	})
 }
 
